@@ -34,6 +34,13 @@ final class ArchiveMutations {
             createFaultDetector("lyingUploaderNeitherRecordsNorBlocksARange", "segment-"),
             "recorded ranges"),
         new Mutation(
+            "archive: a liar's short ranges are signed",
+            "core.sync.archive.RangePolicy",
+            "computeTargetSize() - range.end() <= getMaxEntryCount()",
+            "true",
+            createFaultDetector("votersSignNoShortRangeWhileABacklogRemains"),
+            "responses"),
+        new Mutation(
             "archive: an unsafe store is used",
             "core.sync.archive.ArchiveSync",
             "local.isComplete() && monitor.getProblem().isEmpty()",

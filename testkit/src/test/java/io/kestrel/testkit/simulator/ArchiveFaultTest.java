@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.sync.message.SyncMessage;
 import io.kestrel.core.sync.message.SyncRequest;
+import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.protocol.command.ArchivedRange;
+import io.kestrel.protocol.command.HistoryStatement;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.storage.archive.ObjectStores;
 import io.kestrel.testkit.disk.SimulatedObjectStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -71,6 +76,42 @@ class ArchiveFaultTest extends ArchiveScenarioSteps {
         .doesNotContainAnyElementsOf(forgedRanges);
     dropFirstRun(FRANKFURT);
     assertRetryKeepsPosition(old);
+  }
+
+  @Test
+  void votersSignNoShortRangeWhileABacklogRemains() {
+    startSmallNetwork(4);
+    growLedger(5_000);
+    simulation.runFor(TIME_TO_VOTE);
+    setNewArchive(FRANKFURT);
+    Set<Long> requestIds = new HashSet<>();
+    List<SyncMessage> responses = new ArrayList<>();
+    interceptor.setRule(
+        transmission -> {
+          if (transmission.getMessage()
+              instanceof SyncRequest.SignHistory(HistoryStatement whole)) {
+            EntryStore entries = transmission.sender().getStorage().entries();
+            var range =
+                new ArchivedRange(0, entries.getSegmentEntryCount(), whole.range().nameSeed());
+            requestIds.add(transmission.frame().requestId());
+            transmission.deliverInstead(
+                new SyncRequest.SignHistory(
+                    new HistoryStatement(
+                        FRANKFURT,
+                        whole.epoch(),
+                        whole.sequence(),
+                        range,
+                        entries.computeRoot(range.end()))));
+          } else if (requestIds.contains(transmission.frame().requestId())) {
+            responses.add(transmission.getMessage());
+          } else {
+            transmission.deliver();
+          }
+        });
+
+    runUntil("repeated requests", () -> responses.size() > 60);
+
+    assertThat(responses).as("responses").containsOnly(new SyncResponse.Unavailable());
   }
 
   @Test

@@ -2,8 +2,6 @@ package io.kestrel.core.sync.archive;
 
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.ledger.Archive;
-import io.kestrel.ledger.CertifiedRuns;
-import io.kestrel.ledger.RegionHistory;
 import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.crypto.Hash;
@@ -80,7 +78,7 @@ final class HistoryCertifier {
             .findFirst()
             .orElse(null);
     continueProposal(configuration, damaged, repairDelay);
-    continueProposal(configuration, findNextRange(), appendDelay);
+    continueProposal(configuration, new RangePolicy(context).findNextRange(), appendDelay);
   }
 
   private boolean awaitsRetry(long start) {
@@ -115,47 +113,6 @@ final class HistoryCertifier {
       proposalsByStart.put(due.start(), proposal);
     }
     proposal.continueProposal(configuration);
-  }
-
-  /** A region without an archive certifies only what another region has archived. */
-  private @Nullable PositionRange findNextRange() {
-    RegionHistory history = context.getHistory();
-    long start = history.heldSize();
-    if (history.archive() == null) {
-      long end =
-          context.signer().ledger().getClusters().stream()
-              .filter(cluster -> cluster.isListed() && cluster.getHistory().archive() != null)
-              .mapToLong(cluster -> cluster.getHistory().heldSize())
-              .reduce(context.getSegmentRange(history.droppedSize() - 1).end(), Math::max);
-      return end > start ? new PositionRange(start, end) : null;
-    }
-    long end = Math.min(computeArchivableSize(), start + getMaxRangeEntryCount());
-    return end - start >= getMinRangeEntryCount() || (end > start && !history.holdsDroppedPrefix())
-        ? new PositionRange(start, end)
-        : null;
-  }
-
-  /**
-   * A cut with a command commits later than others, so ranges are as long as the retention allows.
-   */
-  private long getMinRangeEntryCount() {
-    return Math.clamp(
-        context.getHistory().settings().retainedEntryCount() / 4, 1, getMaxRangeEntryCount());
-  }
-
-  private long getMaxRangeEntryCount() {
-    return (long) HistorySigner.MAX_RANGE_SEGMENT_COUNT << context.getSegmentLevel();
-  }
-
-  /** A range includes the final runs that end in it, so it waits for their certification. */
-  private long computeArchivableSize() {
-    CertifiedRuns certified = context.signer().ledger().getCertifiedRuns();
-    long length = context.storage().idIndex().getFinalRangeEntryCount();
-    long finalRunCount =
-        certified.runs().stream().takeWhile(run -> run.end() - run.start() == length).count();
-    return context
-        .getSegmentRange(Math.min(certified.getEnd(), (finalRunCount + 1) * length - 1))
-        .start();
   }
 
   /** The uploader of the preceding range comes first, so a failed voter delays only one range. */

@@ -6,7 +6,6 @@ import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.trust.SignatureCollector;
 import io.kestrel.ledger.Archive;
-import io.kestrel.ledger.RegionHistory;
 import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.protocol.command.HistoryStatement;
 import io.kestrel.protocol.command.Operation;
@@ -67,15 +66,16 @@ final class HistoryProposal {
 
   /** Stops a proposal that can no longer be recorded, and returns whether it did. */
   boolean cancelIfObsolete() {
-    RegionHistory history = context.getHistory();
-    Archive current = history.archive();
+    Archive current = context.getHistory().archive();
     boolean hasSameTarget =
-        archive == null || current == null
-            ? archive == null && current == null
-            : archive.location().equals(current.location())
+        (archive == null && current == null)
+            || (archive != null
+                && current != null
+                && archive.location().equals(current.location())
                 && Objects.equals(
-                    archive.findRange(range.start()), current.findRange(range.start()));
-    boolean isObsolete = isDamaged || !hasSameTarget || !history.acceptsRange(range);
+                    archive.findRange(range.start()), current.findRange(range.start())));
+    boolean isObsolete =
+        isDamaged || !hasSameTarget || !new RangePolicy(context).acceptsRange(range);
     if (isObsolete && upload != null) {
       upload.cancel();
     }

@@ -21,7 +21,6 @@ import java.util.function.Supplier;
  * refused while that runs, so that its repetition succeeds. Used on the replica thread.
  */
 final class HistorySigner {
-  static final int MAX_RANGE_SEGMENT_COUNT = 64;
 
   private static final long SUCCESS_LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(10);
   private static final long FAILURE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -56,9 +55,7 @@ final class HistorySigner {
     if (configuration == null
         || configuration.findVoter(requester) == null
         || statement.sequence() != history.sequence()
-        || !history.acceptsRange(range)
-        || range.end() != context.getSegmentRange(range.end()).start()
-        || range.end() > context.signer().ledger().getCertifiedRuns().getEnd()
+        || !new RangePolicy(context).acceptsRange(range)
         || !isReady.getAsBoolean()
         || !(history.archive() == null
             ? storesPrefix.test(range.end())
@@ -77,8 +74,7 @@ final class HistorySigner {
 
   /** It signs no upload of its own, since a store that only it can reach would pass. */
   private boolean hasReadBack(PublicKey requester, Archive archive, ArchivedRange range) {
-    if (NameSeeds.isUploadedBy(range, context.signer().identityKey())
-        || (range.end() - range.start()) >>> context.getSegmentLevel() > MAX_RANGE_SEGMENT_COUNT) {
+    if (NameSeeds.isUploadedBy(range, context.signer().identityKey())) {
       return false;
     }
     readBacks.values().removeIf(readBack -> readBack.expiryNanos() < context.getNowNanos());

@@ -201,7 +201,7 @@ final class RangeUpload {
         onFinished,
         local ->
             local.ifPresentOrElse(
-                onRead::accept,
+                bytes -> onRead.accept(bytes),
                 () ->
                     fetcher.fetchResponse(
                         new SyncRequest.GetRunPartition(id, partition), verifier, onRead)));

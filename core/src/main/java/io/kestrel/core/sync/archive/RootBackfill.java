@@ -31,6 +31,7 @@ final class RootBackfill {
 
   private long verifiedSize;
   private long restoreCount;
+  private long targetSize;
   private boolean isRunning;
 
   RootBackfill(ArchiveContext context, HistoryIndexer indexer) {
@@ -82,6 +83,7 @@ final class RootBackfill {
    * Checks the next roots below {@code prunedFloor}, and fetches them if one is absent or wrong.
    */
   void startNextStep(long prunedFloor) {
+    targetSize = prunedFloor;
     verifiedSize = Math.min(verifiedSize, prunedFloor);
     if (isRunning || verifiedSize == prunedFloor) {
       return;
@@ -108,6 +110,8 @@ final class RootBackfill {
             if (hasConflict) {
               EntryBackfill.recordConflict(context.environment().diagnostics(), verifiedSize);
               verifiedSize = 0;
+            } else {
+              startNextStep(targetSize);
             }
           }
         };

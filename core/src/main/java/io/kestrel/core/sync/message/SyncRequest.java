@@ -190,7 +190,7 @@ public sealed interface SyncRequest extends SyncMessage {
 
   /** Asks for the roots of consecutive segments, with their proof in a tree of whole segments. */
   record GetSegmentRoots(long firstIndex, int count, long treeSegmentCount) implements SyncRequest {
-    public static final int MAX_COUNT = 4096;
+    public static final int MAX_COUNT = 512;
 
     static GetSegmentRoots decode(ByteReader reader) {
       long firstIndex = reader.readNonNegativeLong("firstIndex");
