@@ -1,5 +1,6 @@
 package io.kestrel.storage.archive;
 
+import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.protocol.command.ArchiveLocation;
 import io.kestrel.protocol.genesis.Names;
 import io.kestrel.storage.disk.ByteRangeSource;
@@ -46,7 +47,13 @@ public final class ObjectStores {
   }
 
   public ObjectStore openStore(ArchiveLocation location) {
-    return stores.computeIfAbsent(location, this::createStore);
+    try {
+      return stores.computeIfAbsent(location, this::createStore);
+    } catch (RuntimeException exception) {
+      // Every replica of the region opens this location, so it must stop none.
+      throw new ArchiveUnavailableException(
+          "cannot open location=" + location + ": " + exception, exception);
+    }
   }
 
   private ObjectStore createStore(ArchiveLocation location) {

@@ -31,7 +31,7 @@ final class ArchiveMutations {
             "core.sync.archive.HistorySigner",
             "onFinished.accept(false);",
             "onFinished.accept(true);",
-            createFaultDetector("lyingUploaderNeitherRecordsNorBlocksARange", "segment-"),
+            createFaultDetector("runLyingSegmentUploader"),
             "recorded ranges"),
         new Mutation(
             "archive: a liar's short ranges are signed",
@@ -45,7 +45,7 @@ final class ArchiveMutations {
             "core.sync.archive.ArchiveSync",
             "local.isComplete() && monitor.getProblem().isEmpty()",
             "local.isComplete()",
-            createFaultDetector("nothingIsRecordedInAnUnsafeStore", "owner=singapore"),
+            createFaultDetector("runSharedStore"),
             "held size"),
         new Mutation(
             "archive: a damaged one allows a retirement",

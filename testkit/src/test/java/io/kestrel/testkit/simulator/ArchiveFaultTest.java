@@ -236,4 +236,14 @@ class ArchiveFaultTest extends ArchiveScenarioSteps {
     assertRetryKeepsPosition(old);
     assertServesAllEntries(getLeader(FRANKFURT));
   }
+
+  /** A detector of {@code MutationTest}. */
+  void runLyingSegmentUploader() {
+    lyingUploaderNeitherRecordsNorBlocksARange("segment-");
+  }
+
+  /** A detector of {@code MutationTest}. */
+  void runSharedStore() {
+    nothingIsRecordedInAnUnsafeStore("owner=singapore");
+  }
 }
