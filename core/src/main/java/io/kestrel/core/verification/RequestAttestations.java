@@ -1,5 +1,6 @@
 package io.kestrel.core.verification;
 
+import java.util.function.LongSupplier;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
@@ -26,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * word. A voter that gets too few attestations in time checks for itself.
  */
 public final class RequestAttestations {
-  // The timeout grows with the checkers' work. Otherwise the large batches of an overloaded cluster
-  // would make every voter check them, which doubles the load.
+  // The timeout grows with the checkers' work and their wait for a core. Otherwise every voter of
+  // an overloaded cluster would check, which triples the load.
   private static final long MIN_TIMEOUT_MICROS = 60_000;
   private static final long MAX_TIMEOUT_MICROS = 300_000;
   private static final int TIMEOUT_PER_CHECK_TIME = 3;
@@ -45,6 +46,7 @@ public final class RequestAttestations {
   private final CheckerSelection selection;
   private final AttestationQueries queries;
   private final PeerDirectory directory;
+  private final LongSupplier intervalStretchNanos;
   private final Network network;
   private final Scheduler scheduler;
   private final Diagnostics diagnostics;
@@ -71,14 +73,17 @@ public final class RequestAttestations {
     boolean isAbstaining();
   }
 
+  /** {@code intervalStretchNanos} gives what CPU pressure currently adds to the batch interval. */
   public RequestAttestations(
       CheckerSelection selection,
       ClusterCoverage clusterCoverage,
       PeerDirectory directory,
+      LongSupplier intervalStretchNanos,
       Environment environment) {
     this.selection = selection;
     this.queries = clusterCoverage.getQueries();
     this.directory = directory;
+    this.intervalStretchNanos = intervalStretchNanos;
     this.network = environment.network();
     this.scheduler = environment.scheduler();
     this.diagnostics = environment.diagnostics();
@@ -212,8 +217,9 @@ public final class RequestAttestations {
   }
 
   private void startWait(boolean enoughCheckers, long checkMicros, boolean isSpare) {
+    long stretchMicros = TimeUnit.NANOSECONDS.toMicros(intervalStretchNanos.getAsLong());
     long timeoutMicros =
-        Math.min(MIN_TIMEOUT_MICROS + TIMEOUT_PER_CHECK_TIME * checkMicros, MAX_TIMEOUT_MICROS);
+        Math.min(MIN_TIMEOUT_MICROS + TIMEOUT_PER_CHECK_TIME * (checkMicros + stretchMicros), MAX_TIMEOUT_MICROS);
     if (isSpare) {
       timeoutMicros /= SPARE_TIMEOUT_DIVISOR;
     }
