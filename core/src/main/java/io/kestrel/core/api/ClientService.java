@@ -92,6 +92,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
   private final CheckpointCertifier certifier;
   private final CallRouter router;
   private final SessionTable sessions;
+  private final BatchPacer pacer;
   private final BalanceIndexer balanceIndexer;
   private long executedTimeMillis;
   private boolean refusesWrites;
@@ -121,6 +122,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
             (peer, message) -> environment.network().send(peer, Topic.CHECKPOINTS, message),
             environment.diagnostics());
     ReadSteps steps = new ReadSteps(state, certifier, store, environment);
+    this.pacer = backend.pacer();
     this.balanceIndexer = new BalanceIndexer(storage.balanceIndex(), store, environment.workers());
     StatementReads statements =
         new StatementReads(state, ledger, store, balanceIndexer, signer, steps);
@@ -272,7 +274,9 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
 
   private void onTick() {
     certifier.onTick();
-    balanceIndexer.onTick(scheduler.getMonotonicNanos());
+    balanceIndexer.onTick(
+        scheduler.getMonotonicNanos(),
+        (double) pacer.getIntervalNanos() / pacer.getBaseIntervalNanos());
     router.submissions().failExpired(executedTimeMillis);
     router.submissions().failBarred();
     router.feeds().updateSubscriptions();

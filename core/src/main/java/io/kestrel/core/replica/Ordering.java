@@ -108,7 +108,13 @@ final class Ordering {
         new EvidenceRecorder(storage.evidence(), environment.workers(), environment.diagnostics());
     pacer = new BatchPacer(settings, directory);
     checkers = new CheckerSelection(chains, directory, settings, environment.workers());
-    attestations = new RequestAttestations(checkers, clusterCoverage, directory, () -> pacer.getIntervalNanos() - pacer.getBaseIntervalNanos(), environment);
+    attestations =
+        new RequestAttestations(
+            checkers,
+            clusterCoverage,
+            directory,
+            () -> pacer.getIntervalNanos() - pacer.getBaseIntervalNanos(),
+            environment);
     checker = new RequestChecker<>(signing, idIndex, storage.entries(), environment);
     requests = createRequestPool(coverage);
     controlRecords =

@@ -1,6 +1,5 @@
 package io.kestrel.core.verification;
 
-import java.util.function.LongSupplier;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -219,7 +219,9 @@ public final class RequestAttestations {
   private void startWait(boolean enoughCheckers, long checkMicros, boolean isSpare) {
     long stretchMicros = TimeUnit.NANOSECONDS.toMicros(intervalStretchNanos.getAsLong());
     long timeoutMicros =
-        Math.min(MIN_TIMEOUT_MICROS + TIMEOUT_PER_CHECK_TIME * (checkMicros + stretchMicros), MAX_TIMEOUT_MICROS);
+        Math.min(
+            MIN_TIMEOUT_MICROS + TIMEOUT_PER_CHECK_TIME * (checkMicros + stretchMicros),
+            MAX_TIMEOUT_MICROS);
     if (isSpare) {
       timeoutMicros /= SPARE_TIMEOUT_DIVISOR;
     }

@@ -111,6 +111,7 @@ public final class FileIdStore implements IdStore, AutoCloseable {
   @Override
   public Lookup findKeys(List<TransferKey> keys, RangeSet excluded, int maxReadCount) {
     KeyLookup lookup = new KeyLookup(keys, maxReadCount);
+    builder.recordQueriedBanks(lookup.rows);
     Lookup result =
         catalog.readView(view -> lookup.searchView(view, builder.listSummaries(), excluded));
     lookup.getDamagedRuns().forEach(catalog::deleteDamagedRun);

@@ -18,7 +18,7 @@ import java.util.function.IntConsumer;
  */
 final class KeyLookup {
   private final List<TransferKey> keys;
-  private final long[] rows;
+  final long[] rows;
   private final long[] positions;
   private final int maxReadCount;
   private final Map<Integer, Integer> readCountsByBankId = new HashMap<>();

@@ -40,6 +40,9 @@ final class RunBuilder implements AutoCloseable {
 
   private long mergeGeneration;
 
+  /** By {@link SummaryFilter#getBankSlot}. A race only makes a summary omit a bank. */
+  private final boolean[] isBankQueried = new boolean[SummaryFilter.BANK_SLOT_COUNT];
+
   /** Those of the newest spans, in ascending order. */
   private volatile List<SummaryFilter> summaries = List.of();
 
@@ -107,6 +110,13 @@ final class RunBuilder implements AutoCloseable {
     }
   }
 
+  /** Makes later summaries include the banks of the {@link IdRows} of a look-up. Thread-safe. */
+  void recordQueriedBanks(long[] keys) {
+    for (int offset = 0; offset < keys.length; offset += IdRows.WORD_COUNT) {
+      isBankQueried[SummaryFilter.getBankSlot(keys, offset)] = true;
+    }
+  }
+
   /** Thread-safe. */
   List<SummaryFilter> listSummaries() {
     long generation = catalog.getGeneration();
@@ -131,7 +141,7 @@ final class RunBuilder implements AutoCloseable {
     }
     summaries.stream()
         .filter(summary -> summary.generation == generation && summary.span.equals(span))
-        .forEach(summary -> summary.addRange(range, rows, rowCount));
+        .forEach(summary -> summary.addRange(range, rows, rowCount, isBankQueried));
   }
 
   /** Continues the smallest merge, and closes the runs that have left the view. */

@@ -13,10 +13,16 @@ import org.jspecify.annotations.Nullable;
  * One Bloom filter in memory over many consecutive runs that this process has written. A new key
  * then costs one cache miss for all of them (journal/id-runs.md). One thread at a time adds keys,
  * and any thread may test them.
+ *
+ * <p>It omits the banks for which this process has made no look-up, such as those of other regions,
+ * and passes all of their keys.
  */
 final class SummaryFilter {
   /** A filter spans 2^RANGE_COUNT_LEVEL of the smallest runs. */
   static final int RANGE_COUNT_LEVEL = 6;
+
+  /** Banks whose IDs are congruent modulo this count are included or omitted together. */
+  static final int BANK_SLOT_COUNT = 1 << 16;
 
   final PositionRange span;
 
@@ -24,6 +30,7 @@ final class SummaryFilter {
   final long generation;
 
   private final long hashSeed;
+  private final boolean[] isBankOmitted = new boolean[BANK_SLOT_COUNT];
 
   /** Outside the heap, where each young collection would copy it until its promotion. */
   private final LongBuffer words;
@@ -53,9 +60,19 @@ final class SummaryFilter {
     return (int) (span.end() - span.start());
   }
 
+  /** Returns the slot of the bank of the row at {@code offset}. */
+  static int getBankSlot(long[] rows, int offset) {
+    return (int) (rows[offset] >>> Integer.SIZE) & (BANK_SLOT_COUNT - 1);
+  }
+
   /** Adds all keys of {@code range}, which are the first {@code rowCount} of {@code rows}. */
-  void addRange(PositionRange range, long[] rows, int rowCount) {
+  void addRange(PositionRange range, long[] rows, int rowCount, boolean[] isBankQueried) {
     for (int row = 0; row < rowCount; row++) {
+      int bankSlot = getBankSlot(rows, row * IdRows.WORD_COUNT);
+      if (!isBankQueried[bankSlot]) {
+        isBankOmitted[bankSlot] = true;
+        continue;
+      }
       long keyHash = IdRows.computeKeyHash(hashSeed, rows, row * IdRows.WORD_COUNT);
       int word = selectWord(keyHash);
       words.put(word, words.get(word) | selectBits(keyHash));
@@ -76,7 +93,8 @@ final class SummaryFilter {
     int candidateCount = 0;
     for (int index = 0; index < indexes.length; index++) {
       long keyHash = IdRows.computeKeyHash(hashSeed, keys, index * IdRows.WORD_COUNT);
-      if ((selectBits(keyHash) & ~words.get(selectWord(keyHash))) == 0) {
+      if ((selectBits(keyHash) & ~words.get(selectWord(keyHash))) == 0
+          || isBankOmitted[getBankSlot(keys, index * IdRows.WORD_COUNT)]) {
         indexes[candidateCount++] = index;
       }
     }

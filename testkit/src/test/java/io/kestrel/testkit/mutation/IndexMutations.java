@@ -12,6 +12,13 @@ final class IndexMutations {
   static List<Mutation> listMutations() {
     return List.of(
         new Mutation(
+            "summary filter excludes a bank that it omits",
+            "storage.index.SummaryFilter",
+            "isBankOmitted[bankSlot] = true;",
+            "",
+            Detector.create("disk.IdStoreTest", "findsEveryIdWhileSummariesAreReplaced"),
+            "-1L"),
+        new Mutation(
             "summary filter used for runs that it lacks",
             "storage.index.KeyLookup",
             "candidates.positions.containsRange(run.getRange())",

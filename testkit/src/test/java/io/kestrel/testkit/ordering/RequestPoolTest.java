@@ -360,7 +360,8 @@ class RequestPoolTest {
     finishChecks();
     assertThat(pool.selectRequests(0, Integer.MAX_VALUE, true)).hasSize(8);
 
-    events.schedule(TimeUnit.MILLISECONDS.toNanos(7), () -> {});
+    events.schedule(
+        ReplicaSettings.createDefault(0, List.of()).batchIntervalNanos() * 7 / 10, () -> {});
     events.runNext(Long.MAX_VALUE);
 
     assertThat(pool.selectRequests(0, Integer.MAX_VALUE, true)).hasSize(20);

@@ -59,12 +59,14 @@ public final class BalanceIndexer {
     return index;
   }
 
-  public void onTick(long nowNanos) {
+  /** {@code intervalStretch} is the factor by which CPU pressure extends the batch interval. */
+  public void onTick(long nowNanos, double intervalStretch) {
     if (hasFailedRead.getAndSet(false)) {
       demandEndNanos = nowNanos + DEMAND_NANOS;
     }
     if (nowNanos >= periodEndNanos) {
-      isDeferring = store.getSize() - periodStartSize > DEFERRAL_ENTRIES_PER_SECOND;
+      isDeferring =
+          store.getSize() - periodStartSize > DEFERRAL_ENTRIES_PER_SECOND / intervalStretch;
       periodStartSize = store.getSize();
       periodEndNanos = nowNanos + RATE_PERIOD_NANOS;
     }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 class BalanceIndexerTest implements Workers {
   private static final int HIGH_RATE = 2 * BalanceIndexer.DEFERRAL_ENTRIES_PER_SECOND;
 
+  private double intervalStretch = 1;
   private long nowNanos;
   private long ledgerSize;
   private long indexedSize;
@@ -46,6 +47,14 @@ class BalanceIndexerTest implements Workers {
   }
 
   @Test
+  void defersAtALowerRateUnderCpuPressure() {
+    intervalStretch = 5;
+    assertThat(measureLagAfterSecond(0)).isZero();
+    assertThat(measureLagAfterSecond(10_000)).isZero();
+    assertThat(measureLagAfterSecond(40_000)).isEqualTo(40_000);
+  }
+
+  @Test
   void boundsItsLag() {
     assertThat(measureLagAfterSecond(0)).isZero();
     assertThat(measureLagAfterSecond(BalanceIndexer.MAX_DEFERRED_ENTRY_COUNT)).isZero();
@@ -59,7 +68,7 @@ class BalanceIndexerTest implements Workers {
   private long measureLagAfterSecond(long entryCount) {
     ledgerSize += entryCount;
     nowNanos += TimeUnit.SECONDS.toNanos(1);
-    indexer.onTick(nowNanos);
+    indexer.onTick(nowNanos, intervalStretch);
     return ledgerSize - indexedSize;
   }
 
