@@ -47,6 +47,8 @@ class Accounts:
                 for number in range(first_account, first_account + count):
                     account = Account(self.banks[bank_id], currency.encode(), credit_limit)
                     self.accounts[number] = account
+            case ("move_bank", bank_id, home_cluster_id):
+                self.banks[bank_id].home_cluster_id = home_cluster_id
             case ("set_credit_limit", number, credit_limit):
                 self.accounts[number].credit_limit = credit_limit
 

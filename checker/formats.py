@@ -199,6 +199,7 @@ OPERATIONS = {
     8: ("set_credit_limit", U63, U63),
     9: ("add_auditor", KEY),
     10: ("remove_auditor", KEY),
+    12: ("move_bank", U31, U16),
     16: ("set_operators", read_scope, read_operator_set),
     17: ("activate_rules", U16, lambda reader: reader.read_list(read_rules_report)),
     18: ("withdraw_command", read_hash),

@@ -27,8 +27,23 @@ It counts only if it holds that voter's private epoch key, since a label is easy
 
 Dropping all that is unproved would lose confirmed transfers whenever a single disk survives. The operators choose. The unproved entries pass the full audit, so a forger can only reorder or omit what banks signed.
 
+## What a model-run test found
+
+**The last receipt was lost although all four disks survived.** It killed a region just after a receipt. A certificate is synced only with the next vote, so every log ended with a proposal and a lock.
+A restart certifies that batch again, but the offline execution did not. Now the locks of a quorum of disks on one vote count as its certificate, since no later view can replace them.
+Our own drills had missed it, because heartbeats had synced the certificate before the stop.
+
+**A repeated return paid another bank.** The guide said to repeat lost transfers with their IDs. A return names a position, and the new network had given that to another credit.
+
+**Feeds skipped credits.** Our first guard was in the state file: it refused a cursor in the void range until one feed of that bank had restarted. A second consumer, a standby gateway and the gateway's cache all passed it.
+Both bugs have one cause: a bare position is ambiguous, and only the caller knows when it read it. Callers now pass the recovery count with a position, and the guard has no state.
+The price is that a program which passes none stops at the first void position until it is changed.
+
+**Smaller ones.** The check of the old network took a rejected key for an outage. A damaged log shortened a source silently. A true receipt counted as kept, by its position, after the operators had kept a forked disk; the record now has the proved size.
+
 **Not done.**
 
-- A surviving coordinator can hold a cut that has a receipt elsewhere, without the acceptances that commit it. That cut is lost, although the receipt could prove it.
+- A surviving coordinator can hold a cut without the acceptances that commit it. That cut is kept only if a receipt proves it.
+  Keeping it always was rejected: a later term in the lost regions may have ordered other entries there, whose receipts would then count as kept.
 - One source must hold all entries up to its snapshot. Partial histories are not joined.
 - The check that the old network has stopped cannot see a majority that is cut off from the operators.

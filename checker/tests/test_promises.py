@@ -235,6 +235,20 @@ class MembershipTest(RecordTest):
         self.sample.entries[-1].update(region="frankfurt", epoch=1)
         self.assert_violates()
 
+    def move_bank_to_frankfurt(self):
+        operation = b"\x0c" + (2).to_bytes(4, "big") + bytes(2)
+        self.sample.add_entry("command", body=encode_command(b"\x01", 1, [operation]))
+        self.sample.submit_transfer(bank=2, second=DURATION_S)
+
+    def test_accepts_transfer_in_new_home(self):
+        self.move_bank_to_frankfurt()
+        self.sample.entries[-1].update(region="frankfurt", epoch=1)
+        self.assert_violates()
+
+    def test_rejects_transfer_in_former_home(self):
+        self.move_bank_to_frankfurt()
+        self.assert_violates(Promise.MEMBERSHIP)
+
     def test_rejects_entry_of_retired_region(self):
         self.retire_sydney(is_requested=True)
         self.sample.add_entry("command", "sydney", body=encode_command(b"\x01", 2, []))

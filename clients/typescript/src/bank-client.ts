@@ -37,8 +37,8 @@ export interface BankClientOptions extends BankKey {
   stateFile?: string;
   /** "uetr_only" for a bank that migrated with that policy: `alternateId` is then not recorded. */
   keyPolicy?: KeyPolicy;
-  /** Required with a recovered network's genesis. It confirms that the application has undone the receipts from this position on. */
-  firstVoidPosition?: bigint;
+  /** Required with a recovered network's genesis. It confirms that the application has undone the receipts from these positions on. */
+  firstVoidPositions?: bigint[];
 }
 
 const CLOSED_DETAIL = "CONNECTION_CLOSED: the application closed the client";
@@ -68,10 +68,10 @@ export class BankClient {
       throw new RangeError(`keyPolicy="${this.keyPolicy}", expected ${KEY_POLICIES.join(" or ")}`);
     }
     const { networkId, recovery } = genesis;
-    if (recovery && options.firstVoidPosition !== recovery.firstVoidPosition) {
+    if (recovery && options.firstVoidPositions?.join() !== recovery.firstVoidPositions.join()) {
       throw new RangeError(
-        `firstVoidPosition=${options.firstVoidPosition}, expected ${recovery.firstVoidPosition}: ` +
-          "a recovery has voided the previous network's receipts from that position on",
+        `firstVoidPositions=${options.firstVoidPositions?.join()}, expected ${recovery.firstVoidPositions.join()}: ` +
+          "each recovery has voided the receipts before it from its position on",
       );
     }
     const { clusterId } = configuration;

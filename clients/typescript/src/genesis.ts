@@ -45,8 +45,8 @@ export interface Genesis {
 }
 
 export interface Recovery {
-  /** Each receipt of the previous network from this position on is lost. */
-  firstVoidPosition: bigint;
+  /** For each earlier network, oldest first: its receipts from this position on are lost. */
+  firstVoidPositions: bigint[];
   /** The network in which the ledger began. */
   firstNetworkId: Buffer;
 }
@@ -79,10 +79,43 @@ export function parseGenesis(toml: string): Genesis {
 }
 
 function parseRecovery(base64: string): Recovery {
-  const reader = new ByteReader(Buffer.from(base64, "base64"));
+  return readRecovery(new ByteReader(Buffer.from(base64, "base64")));
+}
+
+function readRecovery(reader: ByteReader): Recovery {
   const firstVoidPosition = reader.readU64();
   reader.readRaw(HASH_BYTES);
-  return { firstVoidPosition, firstNetworkId: reader.readRaw(HASH_BYTES) };
+  const firstNetworkId = reader.readRaw(HASH_BYTES);
+  const earlier = skipToRecovery(reader) ? readRecovery(reader).firstVoidPositions : [];
+  return { firstVoidPositions: [...earlier, firstVoidPosition], firstNetworkId };
+}
+
+/** Reads an encoded genesis up to its recovery, and returns whether it has one. */
+function skipToRecovery(reader: ByteReader): boolean {
+  if (reader.readU8() < 3) {
+    return false;
+  }
+  const readKeys = () => reader.readList(() => reader.readRaw(HASH_BYTES));
+  const readOperators = () => [reader.readU8(), readKeys()];
+  const readVoter = () => [
+    reader.readString(),
+    reader.readRaw(HASH_BYTES),
+    reader.readString(),
+    reader.readString(),
+    readKeys(),
+  ];
+  reader.readU16();
+  reader.readString();
+  reader.readU64();
+  reader.readU64();
+  readOperators();
+  reader.readList(() => [
+    reader.readString(),
+    reader.readString(),
+    readOperators(),
+    reader.readList(readVoter),
+  ]);
+  return true;
 }
 
 /** Returns the API addresses in the text of a `bootstrap.txt`, for `seedAddresses`. */

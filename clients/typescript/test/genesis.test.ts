@@ -43,12 +43,12 @@ test("needs the first void position to open a recovered network", () => {
     readFileSync(new URL("../../test/states/recovered-genesis.toml", import.meta.url), "utf8"),
   );
   const { privateKey } = generateKeyPairSync("ed25519");
-  const options = { genesis, region: "frankfurt", bankId: 1, keyId: 0, privateKey };
+  const options = { genesis, region: "lagos", bankId: 1, keyId: 0, privateKey };
 
-  assert.equal(genesis.recovery?.firstVoidPosition, 9340n);
+  assert.deepEqual(genesis.recovery?.firstVoidPositions, [4n, 10n]);
   assert.equal(
     genesis.recovery.firstNetworkId.toString("hex"),
-    "086adcee55438779f3a82b34779c262ffb9b401ee7860ae849f20fa4748dd30e",
+    "a692ea463b64b99ba943e5d8badf0b372f95e635b69fda9de7f324cc00c6cbd7",
   );
-  assert.throws(() => new BankClient(options), /firstVoidPosition=undefined, expected 9340/);
+  assert.throws(() => new BankClient(options), /firstVoidPositions=undefined, expected 4,10/);
 });

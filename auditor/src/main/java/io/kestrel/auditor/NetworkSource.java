@@ -58,7 +58,7 @@ final class NetworkSource implements LedgerSource {
   @Override
   public void readEntries(PositionRange range, Consumer<byte[]> visitor) {
     long end = Math.min(range.end(), head.size());
-    PageReader reader = new PageReader(range.start(), end, this::requestPage);
+    PageReader<byte[]> reader = new PageReader<>(range.start(), end, this::requestPage);
     for (long position = range.start(); position < end; ) {
       List<byte[]> page = connection.await(reader.readNextPage());
       page.forEach(visitor);

@@ -11,33 +11,33 @@ import org.jspecify.annotations.Nullable;
  * shorter page than requested, so positions are divided into fixed windows, and the rest of a
  * window is requested when its page turns out short. Not thread-safe.
  */
-final class PageReader {
+final class PageReader<T> {
   /** Usually fits one page of the API. */
   private static final int WINDOW_ENTRY_COUNT = 1024;
 
   private static final int MAX_WINDOWS_IN_FLIGHT = 8;
 
   /** Returns from 1 to {@code maxCount} consecutive entries. */
-  interface PageSource {
-    CompletableFuture<List<byte[]>> requestPage(long position, int maxCount);
+  interface PageSource<T> {
+    CompletableFuture<List<T>> requestPage(long position, int maxCount);
   }
 
-  private record PendingPage(long start, CompletableFuture<List<byte[]>> entries) {}
+  private record PendingPage<T>(long start, CompletableFuture<List<T>> entries) {}
 
   private final long size;
-  private final PageSource source;
-  private final Deque<PendingPage> pages = new ArrayDeque<>();
+  private final PageSource<T> source;
+  private final Deque<PendingPage<T>> pages = new ArrayDeque<>();
   private long requestedEnd;
-  private @Nullable PendingPage returnedPage;
+  private @Nullable PendingPage<T> returnedPage;
 
-  PageReader(long firstPosition, long size, PageSource source) {
+  PageReader(long firstPosition, long size, PageSource<T> source) {
     this.requestedEnd = firstPosition;
     this.size = size;
     this.source = source;
   }
 
   /** Returns the next page. The previous one must have completed, and must not be the last. */
-  CompletableFuture<List<byte[]>> readNextPage() {
+  CompletableFuture<List<T>> readNextPage() {
     if (returnedPage != null) {
       long end = returnedPage.start + returnedPage.entries.resultNow().size();
       if (end < getWindowEnd(returnedPage.start)) {
@@ -52,8 +52,8 @@ final class PageReader {
     return returnedPage.entries;
   }
 
-  private PendingPage requestRestOfWindow(long position) {
-    return new PendingPage(
+  private PendingPage<T> requestRestOfWindow(long position) {
+    return new PendingPage<>(
         position, source.requestPage(position, (int) (getWindowEnd(position) - position)));
   }
 

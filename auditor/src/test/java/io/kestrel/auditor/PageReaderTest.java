@@ -15,8 +15,8 @@ class PageReaderTest {
   @ParameterizedTest
   @CsvSource({"1, 1024", "1024, 1024", "20000, 1024", "20000, 300", "1500, 1"})
   void readsEachPositionOnceInOrder(int size, int maxPageCount) {
-    PageReader reader =
-        new PageReader(
+    PageReader<byte[]> reader =
+        new PageReader<>(
             0,
             size,
             (position, maxCount) ->

@@ -16,6 +16,7 @@ import io.kestrel.cli.genesis.KeygenCommand;
 import io.kestrel.cli.operator.ArchiveCommand;
 import io.kestrel.cli.operator.AuditorCommand;
 import io.kestrel.cli.operator.BankCommand;
+import io.kestrel.cli.operator.DirectoryCommand;
 import io.kestrel.cli.operator.EvidenceCommand;
 import io.kestrel.cli.operator.MemberCommand;
 import io.kestrel.cli.operator.MoveCommand;
@@ -72,6 +73,7 @@ public final class Main {
           RegionCommand.class,
           ArchiveCommand.class,
           BankCommand.class,
+          DirectoryCommand.class,
           AuditorCommand.class,
           OperatorCommand.class,
           RulesCommand.class,
@@ -97,6 +99,7 @@ public final class Main {
           "member",
           "region",
           "bank",
+          "directory",
           "auditor",
           "operator",
           "transfer",

@@ -1,6 +1,9 @@
 package io.kestrel.client;
 
 import io.kestrel.client.session.CallContext;
+import io.kestrel.client.session.Failures;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.receipt.AbsenceStatement;
 import io.kestrel.protocol.receipt.BalanceStatement;
@@ -130,7 +133,16 @@ public abstract sealed class AccountReader extends PrincipalClient
    * #getReservationStatus}.
    */
   public final CompletableFuture<TransferReceipt> getReservation(long position) {
-    return getEntry(position)
+    return getReservation(position, 0);
+  }
+
+  /**
+   * Does the same for a position that was read at {@code recoveryCount}; see {@link
+   * #checkPosition}.
+   */
+  public final CompletableFuture<TransferReceipt> getReservation(long position, int recoveryCount) {
+    return checkPosition(position, recoveryCount)
+        .thenCompose(ignored -> getEntry(position))
         .thenCompose(
             entry ->
                 entry.value() instanceof TransferReceipt receipt
@@ -224,7 +236,37 @@ public abstract sealed class AccountReader extends PrincipalClient
         (callContext, head) -> new IdentityReader(core, callContext, head, bankId).readIdentity());
   }
 
-  final Feed openBankFeed(int bankId, long firstPosition) {
+  /** Returns how often the ledger has been recovered. Store it with each position. */
+  public final int getRecoveryCount() {
+    return core.getGenesis().getRecoveryCount();
+  }
+
+  /**
+   * Fails with {@code ROLLED_BACK} if a recovery has voided the entry that had {@code position}
+   * while {@link #getRecoveryCount} was {@code recoveryCount}. It sends nothing.
+   */
+  public final CompletableFuture<Void> checkPosition(long position, int recoveryCount) {
+    long firstVoidPosition = core.getGenesis().getFirstVoidPosition(Math.max(0, recoveryCount));
+    Failure failure = null;
+    if (recoveryCount < 0 || recoveryCount > getRecoveryCount()) {
+      failure =
+          Failures.create(
+              ErrorCode.MALFORMED,
+              "recoveryCount=%d, expected 0 to the genesis's %d"
+                  .formatted(recoveryCount, getRecoveryCount()));
+    } else if (position >= firstVoidPosition) {
+      failure =
+          Failures.create(
+              ErrorCode.ROLLED_BACK,
+              "a recovery has voided the entries from position=%d on; undo them, and read the feed again from there. Pass the recovery count %d only with a position that you have read since"
+                  .formatted(firstVoidPosition, getRecoveryCount()));
+    }
+    return failure == null
+        ? CompletableFuture.completedFuture(null)
+        : CompletableFuture.failedFuture(new KestrelException(failure));
+  }
+
+  final Feed openBankFeed(int bankId, long firstPosition, int recoveryCount) {
     requirePosition("firstPosition", firstPosition);
     FeedReader reader =
         new FeedReader(
@@ -236,7 +278,7 @@ public abstract sealed class AccountReader extends PrincipalClient
             bankId,
             firstPosition);
     core.execute(reader::startProbes);
-    return new Feed(core, this, reader, bankId, firstPosition);
+    return new Feed(core, this, reader, checkPosition(firstPosition - 1, recoveryCount));
   }
 
   private CompletableFuture<Verified<BalanceStatement>> readBalanceBefore(

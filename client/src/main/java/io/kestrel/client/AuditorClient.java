@@ -39,7 +39,15 @@ public final class AuditorClient extends AccountReader {
 
   /** Opens any bank's feed at {@code firstPosition}. Use one feed per bank and connection. */
   public Feed openFeed(int bankId, long firstPosition) {
-    return openBankFeed(bankId, firstPosition);
+    return openFeed(bankId, firstPosition, 0);
+  }
+
+  /**
+   * Does the same for a position that was read at {@code recoveryCount}; see {@link
+   * #checkPosition}.
+   */
+  public Feed openFeed(int bankId, long firstPosition, int recoveryCount) {
+    return openBankFeed(bankId, firstPosition, recoveryCount);
   }
 
   @Override

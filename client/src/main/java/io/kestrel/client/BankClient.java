@@ -319,13 +319,32 @@ public final class BankClient extends AccountReader {
    */
   public CompletableFuture<Outcome> returnTransfer(
       UUID id, long originalPosition, long amount, byte[] reference) {
-    return core.getReturnSubmitter()
-        .submitReturn(this, new ReturnSubmitter.Order(id, originalPosition, amount, reference));
+    return returnTransfer(id, originalPosition, amount, reference, 0);
+  }
+
+  /**
+   * Does the same for a position that was read at {@code recoveryCount}; see {@link
+   * #checkPosition}.
+   */
+  public CompletableFuture<Outcome> returnTransfer(
+      UUID id, long originalPosition, long amount, byte[] reference, int recoveryCount) {
+    ReturnSubmitter.Order order =
+        new ReturnSubmitter.Order(id, originalPosition, amount, reference);
+    return checkPosition(originalPosition, recoveryCount)
+        .thenCompose(ignored -> core.getReturnSubmitter().submitReturn(this, order));
   }
 
   /** Opens the bank's feed at {@code firstPosition}. Use one feed per bank and connection. */
   public Feed openFeed(long firstPosition) {
-    return openBankFeed(bank.getBankId(), firstPosition);
+    return openFeed(firstPosition, 0);
+  }
+
+  /**
+   * Does the same for a position that was read at {@code recoveryCount}; see {@link
+   * #checkPosition}.
+   */
+  public Feed openFeed(long firstPosition, int recoveryCount) {
+    return openBankFeed(bank.getBankId(), firstPosition, recoveryCount);
   }
 
   /**

@@ -57,6 +57,8 @@ final class ConnectionCore {
   private final ReturnSubmitter returnSubmitter = new ReturnSubmitter();
   private final Map<Principal, Signer> signers = new ConcurrentHashMap<>();
   private final TrustedState trustedState;
+  private final DirectoryReader directoryReader = new DirectoryReader();
+  private final Genesis genesis;
   private final Router router;
   private final SentIdRecorder sentIdRecorder;
   private final Submitter submitter;
@@ -82,6 +84,7 @@ final class ConnectionCore {
       ClientSettings settings,
       ClientRuntime runtime) {
     SigningContext signing = new SigningContext(runtime.signatureScheme(), genesis.getNetworkId());
+    this.genesis = genesis;
     connectionExecutor = runtime.connectionExecutor();
     scheduler = new StoppableScheduler(runtime.scheduler());
     statistics = new StatisticsCollector(runtime.diagnostics());
@@ -106,7 +109,7 @@ final class ConnectionCore {
     SentIds sentIds =
         stateStore == null
             ? SentIds.createInMemory()
-            : stateStore.getSentIds().withRecoveryCount(genesis.listLineage().size() - 1);
+            : stateStore.getSentIds().withRecoveryCount(genesis.getRecoveryCount());
     sentIdRecorder =
         new SentIdRecorder(sentIds, trustedState, runtime.workerExecutor(), this::execute);
     OutcomeReporter reporter =
@@ -171,6 +174,14 @@ final class ConnectionCore {
 
   TrustedState getTrustedState() {
     return trustedState;
+  }
+
+  DirectoryReader getDirectoryReader() {
+    return directoryReader;
+  }
+
+  Genesis getGenesis() {
+    return genesis;
   }
 
   Router getRouter() {

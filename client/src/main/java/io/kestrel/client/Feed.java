@@ -1,8 +1,6 @@
 package io.kestrel.client;
 
 import io.kestrel.client.session.CallContext;
-import io.kestrel.client.session.CallFailedException;
-import io.kestrel.client.state.Adoption;
 import io.kestrel.protocol.api.ErrorCode;
 import java.time.Duration;
 import java.util.List;
@@ -21,17 +19,16 @@ public final class Feed implements AutoCloseable {
   private final ConnectionCore core;
   private final PrincipalClient client;
   private final FeedReader reader;
-  private final int bankId;
-  private final long firstPosition;
+
+  /** Has failed if the feed starts after a void entry. */
+  private final CompletableFuture<Void> startCheck;
 
   Feed(
       ConnectionCore core,
       PrincipalClient client,
       FeedReader reader,
-      int bankId,
-      long firstPosition) {
-    this.bankId = bankId;
-    this.firstPosition = firstPosition;
+      CompletableFuture<Void> startCheck) {
+    this.startCheck = startCheck;
     this.core = core;
     this.client = client;
     this.reader = reader;
@@ -49,11 +46,13 @@ public final class Feed implements AutoCloseable {
   /** Does the same with another {@code timeout}. */
   public CompletableFuture<List<TransferReceipt>> readNext(Duration timeout) {
     ClientSettings.validateTimeout(timeout);
-    return core.runCall(
-        new CallContext(client::getPrincipal),
-        timeout,
-        callContext -> requireValidStart().readNext(callContext, timeout.toNanos()),
-        () -> reader.isUpToDate() ? Optional.of(List.of()) : Optional.empty());
+    return startCheck.thenCompose(
+        ignored ->
+            core.runCall(
+                new CallContext(client::getPrincipal),
+                timeout,
+                callContext -> reader.readNext(callContext, timeout.toNanos()),
+                () -> reader.isUpToDate() ? Optional.of(List.of()) : Optional.empty()));
   }
 
   /**
@@ -61,11 +60,13 @@ public final class Feed implements AutoCloseable {
    * in the answer's ledger, which may be stale.
    */
   public CompletableFuture<Verified<List<TransferReceipt>>> readAvailable() {
-    return core.runCall(
-        new CallContext(client::getPrincipal),
-        client.getTimeout(),
-        callContext -> requireValidStart().readAvailable(callContext),
-        Optional::empty);
+    return startCheck.thenCompose(
+        ignored ->
+            core.runCall(
+                new CallContext(client::getPrincipal),
+                client.getTimeout(),
+                reader::readAvailable,
+                Optional::empty));
   }
 
   /**
@@ -82,19 +83,6 @@ public final class Feed implements AutoCloseable {
                         && reader.getCompletedStepCount() != stepCount
                     ? readAcrossGaps()
                     : CompletableFuture.failedFuture(failure));
-  }
-
-  private FeedReader requireValidStart() {
-    Adoption adoption = core.getTrustedState().recordFeedStart(bankId, firstPosition);
-    if (adoption != null) {
-      reader.close();
-      throw new CallFailedException(
-          ErrorCode.ROLLED_BACK,
-          "a recovery has voided the entries from position=%d on, and this feed starts at position=%d; undo those entries, and open the feed at position=%d"
-              .formatted(
-                  adoption.firstVoidPosition(), firstPosition, adoption.firstVoidPosition()));
-    }
-    return reader;
   }
 
   @Override

@@ -88,6 +88,15 @@ public abstract sealed class PrincipalClient permits AccountReader, OperatorClie
         callContext -> core.getExporter().collectProofs(callContext, trusted, lastEpoch));
   }
 
+  /** Reads the whole directory of banks. The connection fetches its entries only after a change. */
+  public final CompletableFuture<Verified<Directory>> getDirectory() {
+    return runRead(
+        (callContext, head) ->
+            core.getDirectoryReader()
+                .readDirectory(new StatementPoll(core, callContext, head))
+                .thenApply(directory -> new Verified<>(directory, head)));
+  }
+
   final <T> CompletableFuture<T> runCall(Function<CallContext, CompletableFuture<T>> body) {
     // An answer that still waits for the topology at the deadline is returned without it.
     AtomicReference<Optional<T>> answer = new AtomicReference<>(Optional.empty());

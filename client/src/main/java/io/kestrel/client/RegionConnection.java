@@ -285,10 +285,7 @@ public final class RegionConnection implements AutoCloseable {
             ClientState.createInitial(genesis)
                 .withAdoption(
                     new Adoption(
-                        stored.networkId(),
-                        ended.prefix().size(),
-                        stored.readHead().size(),
-                        List.of()))
+                        stored.networkId(), ended.prefix().size(), stored.readHead().size()))
                 .merge(stored));
       }
       Recovery newest = genesis.findRecovery();
@@ -298,7 +295,7 @@ public final class RegionConnection implements AutoCloseable {
       }
       return Objects.requireNonNullElse(
           loadState().adoption(),
-          new Adoption(newest.previous().getNetworkId(), newest.prefix().size(), 0, List.of()));
+          new Adoption(newest.previous().getNetworkId(), newest.prefix().size(), 0));
     }
 
     private ClientState loadState() {

@@ -3,19 +3,14 @@ package io.kestrel.client;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.session.CallContext;
-import io.kestrel.client.session.ClusterSession;
-import io.kestrel.client.session.VoterPoll;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.FindSettlement;
 import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.SettlementQuery;
 import io.kestrel.protocol.receipt.SettlementStatement;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -74,44 +69,12 @@ record SettlementReader(ConnectionCore core, CallContext callContext, Checkpoint
   }
 
   private CompletableFuture<Long> findPosition(SettlementQuery query) {
-    return callContext.retryUntilPresent(core.getScheduler(), () -> pollPosition(query));
-  }
-
-  private CompletableFuture<Optional<Long>> pollPosition(SettlementQuery query) {
-    ClusterSession session = core.getRouter().findReadSession();
-    if (session == null) {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
-    List<SettlementStatement> answers = new ArrayList<>();
-    VoterPoll.Counter counter =
-        (link, reply) -> {
-          SettlementStatement answer =
-              session.verifyStatement(link, reply.getStatement(), SettlementStatement::decode);
-          if (!answer.query().equals(query) || answer.ledgerSize() != head.size()) {
-            throw new VerificationException(
-                "%s, expected query=%s ledgerSize=%d".formatted(answer, query, head.size()));
-          }
-          answers.add(answer);
-          return Collections.frequency(answers, answer)
-              >= answer.getThreshold(session.getConfiguration());
-        };
-    Configuration configuration = session.getConfiguration();
-    ClientFrame.Builder call =
-        createCall(query, /* provesEntries= */ false)
-            .setMinSize(head.size())
-            .setMinEpoch(configuration.epoch());
-    return VoterPoll.start(
-            core.getScheduler(),
-            callContext,
-            session,
-            call,
-            configuration.getWeakQuorumSize(),
-            counter)
-        .thenApply(
-            isDecided ->
-                isDecided
-                    ? Optional.of(answers.get(answers.size() - 1).position())
-                    : Optional.empty());
+    return new StatementPoll(core, callContext, head)
+        .readStatement(
+            createCall(query, /* provesEntries= */ false),
+            SettlementStatement::decode,
+            answer -> answer.query().equals(query) && answer.ledgerSize() == head.size())
+        .thenApply(SettlementStatement::position);
   }
 
   private CompletableFuture<List<TransferReceipt>> proveEntries(

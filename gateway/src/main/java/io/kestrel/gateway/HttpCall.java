@@ -15,6 +15,8 @@ import picocli.CommandLine.TypeConversionException;
 
 /** The parameters of one request. Its accessors throw {@link HttpError}. */
 final class HttpCall {
+  static final String RECOVERY_COUNT = "recovery_count";
+
   static final int MAX_BODY_BYTES = 2 << 20;
   private static final Pattern NUMBER = Pattern.compile("[0-9]{1,19}");
 
@@ -85,5 +87,10 @@ final class HttpCall {
 
   HttpExchange getExchange() {
     return exchange;
+  }
+
+  /** Returns the recovery count at which the caller has read the position that it names. */
+  int getRecoveryCount() {
+    return (int) getNumber(RECOVERY_COUNT, 0, Integer.MAX_VALUE, 0);
   }
 }

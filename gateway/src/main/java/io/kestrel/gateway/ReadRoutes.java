@@ -15,6 +15,7 @@ import io.kestrel.client.Verified;
 import io.kestrel.command.PaymentLookup;
 import io.kestrel.command.view.BalanceView;
 import io.kestrel.command.view.DayStatementView;
+import io.kestrel.command.view.DirectoryView;
 import io.kestrel.command.view.LookupView;
 import io.kestrel.command.view.StatementView;
 import io.kestrel.command.view.TransferView;
@@ -38,7 +39,7 @@ final class ReadRoutes {
 
   record LedgerHead(int bankId, long ledgerSize, Hash ledgerRoot, boolean stale, long ageMs) {}
 
-  record FeedPage(List<TransferView> entries, long nextPosition) {}
+  record FeedPage(List<TransferView> entries, long nextPosition, int recoveryCount) {}
 
   private final BankClient bank;
   private final SharedFeed feed;
@@ -76,7 +77,13 @@ final class ReadRoutes {
             "count",
             "date",
             "from"),
-        createRoute("/v1/feed", this::readFeed, "from", "count", "wait_seconds"),
+        createRoute(
+            "/v1/feed", this::readFeed, "from", "count", "wait_seconds", HttpCall.RECOVERY_COUNT),
+        createRoute(
+            "/v1/directory",
+            _ ->
+                Response.createJson(
+                    HTTP_OK, DirectoryView.create(awaitAnswer(bank.getDirectory())))),
         createRoute("/v1/checkpoint", _ -> readCheckpoint()));
   }
 
@@ -180,6 +187,7 @@ final class ReadRoutes {
 
   private Response readFeed(HttpCall call) throws InterruptedException {
     long firstPosition = call.getNumber("from", 0, Long.MAX_VALUE, 0);
+    awaitAnswer(bank.checkPosition(firstPosition - 1, call.getRecoveryCount()));
     Duration wait = Duration.ofSeconds(call.getNumber("wait_seconds", 0, MAX_WAIT_SECONDS, 0));
     return feed.readEntries(
         firstPosition,
@@ -187,7 +195,8 @@ final class ReadRoutes {
         wait,
         entries -> {
           long nextPosition = entries.isEmpty() ? firstPosition : entries.getLast().position() + 1;
-          return Response.createJson(HTTP_OK, new FeedPage(entries, nextPosition));
+          return Response.createJson(
+              HTTP_OK, new FeedPage(entries, nextPosition, bank.getRecoveryCount()));
         });
   }
 

@@ -42,10 +42,13 @@ record SettlementRoutes(
   List<Route> listRoutes() {
     return List.of(
         createPostRoute("/v1/reservations", this::createReservation),
-        createPostRoute("/v1/reservations/{position}/commit", this::commitReservation),
-        createPostRoute("/v1/reservations/{position}/reject", this::rejectReservation),
+        createPostRoute(
+            "/v1/reservations/{position}/commit", this::commitReservation, HttpCall.RECOVERY_COUNT),
+        createPostRoute(
+            "/v1/reservations/{position}/reject", this::rejectReservation, HttpCall.RECOVERY_COUNT),
         reads.createRoute("/v1/reservations/{position}", this::readReservation),
-        createPostRoute("/v1/entries/{position}/return", this::returnTransfer),
+        createPostRoute(
+            "/v1/entries/{position}/return", this::returnTransfer, HttpCall.RECOVERY_COUNT),
         reads.createRoute("/v1/entries/{position}/returns", this::readReturns),
         createPostRoute("/v1/groups/create", this::createGroup),
         createPostRoute("/v1/groups/sign", this::signGroup),
@@ -53,7 +56,7 @@ record SettlementRoutes(
         createPostRoute("/v1/groups/status", this::readGroup));
   }
 
-  private Route createPostRoute(String template, Route.Handler handler) {
+  private Route createPostRoute(String template, Route.Handler handler, String... queryNames) {
 
     int transferCount = template.startsWith("/v1/groups/") ? GROUP_TRANSFER_COUNT : 1;
     return Route.create(
@@ -65,7 +68,8 @@ record SettlementRoutes(
           } catch (IllegalArgumentException exception) {
             throw HttpError.createMalformed(String.valueOf(exception.getMessage()));
           }
-        });
+        },
+        queryNames);
   }
 
   private Response createReservation(HttpCall call) throws IOException, InterruptedException {
@@ -89,7 +93,8 @@ record SettlementRoutes(
 
   private Response commitReservation(HttpCall call) throws IOException, InterruptedException {
     Reply reply = readReply(call, List.of("transfer_id", "amount"));
-    TransferReceipt reservation = awaitAnswer(bank.getReservation(call.getNumber("position")));
+    TransferReceipt reservation =
+        awaitAnswer(bank.getReservation(call.getNumber("position"), call.getRecoveryCount()));
     long amount = reply.parseAmount(reservation.getTransfer());
     return submissions.awaitOutcome(
         reply.id(), bank.commitReservation(reply.id(), reservation, amount), ResultCode.OK);
@@ -97,7 +102,8 @@ record SettlementRoutes(
 
   private Response rejectReservation(HttpCall call) throws IOException, InterruptedException {
     UUID id = readReply(call, List.of("transfer_id")).id();
-    TransferReceipt reservation = awaitAnswer(bank.getReservation(call.getNumber("position")));
+    TransferReceipt reservation =
+        awaitAnswer(bank.getReservation(call.getNumber("position"), call.getRecoveryCount()));
     return submissions.awaitOutcome(
         id, bank.rejectReservation(id, reservation), ResultCode.REJECTED);
   }
@@ -111,12 +117,14 @@ record SettlementRoutes(
   private Response returnTransfer(HttpCall call) throws IOException, InterruptedException {
     Reply reply = readReply(call, List.of("transfer_id", "amount", "reference"));
     long position = call.getNumber("position");
+    awaitAnswer(bank.checkPosition(position, call.getRecoveryCount()));
     long amount =
         reply.parseAmount(
             awaitAnswer(bank.getReturnStatus(position)).value().original().getTransfer());
     return submissions.awaitOutcome(
         reply.id(),
-        bank.returnTransfer(reply.id(), position, amount, reply.reference()),
+        bank.returnTransfer(
+            reply.id(), position, amount, reply.reference(), call.getRecoveryCount()),
         ResultCode.OK);
   }
 

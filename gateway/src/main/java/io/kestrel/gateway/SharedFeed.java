@@ -105,7 +105,7 @@ final class SharedFeed {
   private List<TransferView> readPage(long position, int maxCount, boolean isLastRead) {
     if (feed == null || position < firstPosition || position > endPosition) {
       closeFeed();
-      feed = bank.openFeed(position);
+      feed = bank.openFeed(position, bank.getRecoveryCount());
       firstPosition = position;
       endPosition = position;
     }

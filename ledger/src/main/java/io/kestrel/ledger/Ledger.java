@@ -14,6 +14,7 @@ import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SignatureScheme;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.directory.DirectoryEntry;
 import io.kestrel.protocol.entry.CommandEntry;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.EntryOrigin;
@@ -30,6 +31,7 @@ import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.RequestHeader;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -415,6 +417,19 @@ public final class Ledger {
   public long getLastBankPosition(int bankId) {
     int row = registry.banks.rows.findRow(bankId);
     return row == RowTable.NO_ROW ? Entry.NO_POSITION : registry.banks.getLastPosition(row);
+  }
+
+  /** Returns the ledger's size after the directory's last change, or 0. */
+  public long getDirectoryRevision() {
+    return registry.directory.getRevision();
+  }
+
+  /**
+   * Returns a view of the directory from {@code firstBankId} on, which the next command
+   * invalidates.
+   */
+  public Collection<DirectoryEntry> listDirectoryEntries(int firstBankId) {
+    return registry.directory.listEntries(firstBankId);
   }
 
   public boolean isAuditor(PublicKey key) {

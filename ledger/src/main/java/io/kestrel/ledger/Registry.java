@@ -25,7 +25,8 @@ final class Registry {
       List<PublicKey> auditors,
       TableImage holdRows,
       TableImage reservationRows,
-      TableImage reservationCountRows) {
+      TableImage reservationCountRows,
+      DirectoryTable.Image directory) {
     static Image decode(ByteReader reader, int formatVersion) {
       List<Bank> banks =
           reader.readList(MAX_BANK_COUNT, source -> Bank.decode(source, formatVersion));
@@ -45,7 +46,11 @@ final class Registry {
               sections.readTable(SnapshotSections.HOLDS, AccountTable.HOLD_COLUMN_COUNT),
               sections.readTable(SnapshotSections.RESERVATIONS, ReservationTable.COLUMN_COUNT),
               sections.readTable(
-                  SnapshotSections.RESERVATION_COUNTS, ReservationTable.BANK_COLUMN_COUNT));
+                  SnapshotSections.RESERVATION_COUNTS, ReservationTable.BANK_COLUMN_COUNT),
+              sections.readSection(
+                  SnapshotSections.DIRECTORY,
+                  DirectoryTable.Image::decode,
+                  DirectoryTable.Image.EMPTY));
       sections.expectEnd();
       return image;
     }
@@ -59,6 +64,9 @@ final class Registry {
         SnapshotSections.writeTable(writer, SnapshotSections.RESERVATIONS, reservationRows);
         SnapshotSections.writeTable(
             writer, SnapshotSections.RESERVATION_COUNTS, reservationCountRows);
+        if (directory.revision() > 0) {
+          writer.writeByte(SnapshotSections.DIRECTORY).write(directory);
+        }
         SnapshotSections.writeEnd(writer);
       }
     }
@@ -66,6 +74,7 @@ final class Registry {
 
   final BankTable banks = new BankTable();
   final AccountTable accounts = new AccountTable();
+  final DirectoryTable directory = new DirectoryTable();
   final LimitTable limits = new LimitTable();
   final ReservationTable reservations = new ReservationTable(banks, accounts);
   final NavigableSet<PublicKey> auditors = new TreeSet<>();
@@ -101,7 +110,8 @@ final class Registry {
         List.copyOf(auditors),
         accounts.holds.capture(),
         reservations.rows.capture(),
-        reservations.bankCounts.capture());
+        reservations.bankCounts.capture(),
+        directory.capture());
   }
 
   /** Lets writes reuse the pages of this registry's own {@code image}, which nobody reads again. */
@@ -121,6 +131,7 @@ final class Registry {
   private void adoptImage(Image image, BiConsumer<RowTable, TableImage> resetTable) {
     applyToTables(image, resetTable);
     banks.replaceBanks(image.banks());
+    directory.restore(image.directory());
     auditors.clear();
     auditors.addAll(image.auditors());
   }

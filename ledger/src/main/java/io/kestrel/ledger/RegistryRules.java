@@ -7,11 +7,14 @@ import io.kestrel.protocol.command.AccountState;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SignatureScheme;
+import io.kestrel.protocol.directory.DirectoryEntry;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.CurrencyCodes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Applies the registry operations of one command. */
 final class RegistryRules {
@@ -37,6 +40,7 @@ final class RegistryRules {
           registry.banks.putBank(requireBank(bankId).withSuspended(false));
       case RegistryOperation.MoveBank(int bankId, int clusterId) ->
           moveBank(requireBank(bankId), clusterId);
+      case RegistryOperation.SetDirectoryEntry entry -> setDirectoryEntry(entry);
       case RegistryOperation.LimitBank limit -> limitBank(limit);
       case RegistryOperation.AddBankKey(int bankId, PublicKey key) ->
           addBankKey(requireBank(bankId), key);
@@ -90,6 +94,34 @@ final class RegistryRules {
     if (clusterId != bank.homeClusterId()) {
       registry.banks.putBank(bank.withHome(clusterId, bank.homeGeneration() + 1, position));
     }
+  }
+
+  private void setDirectoryEntry(RegistryOperation.SetDirectoryEntry operation) {
+    Bank bank = requireBank(operation.bankId());
+    Map<String, DirectoryEntry.SettlementAccount> accountsByCurrency = new TreeMap<>();
+    for (long number : operation.accounts()) {
+      Account account = registry.getAccount(requireAccount(number));
+      if (account.bankId() != bank.bankId()
+          || accountsByCurrency.put(
+                  account.currency(),
+                  new DirectoryEntry.SettlementAccount(account.currency(), number))
+              != null) {
+        throw new CommandRejection(
+            ResultCode.INVALID_SETTLEMENT_ACCOUNT,
+            "account=%d has bankId=%d currency=%s, expected bankId=%d and one account per currency",
+            number,
+            account.bankId(),
+            account.currency(),
+            bank.bankId());
+      }
+    }
+    registry.directory.replaceEntry(
+        new DirectoryEntry(
+            bank.bankId(),
+            bank.name(),
+            operation.agents().stream().distinct().toList(),
+            List.copyOf(accountsByCurrency.values())),
+        position);
   }
 
   private void limitBank(RegistryOperation.LimitBank limit) {

@@ -14,6 +14,7 @@ final class SnapshotSections {
   static final int HOLDS = 1;
   static final int RESERVATIONS = 2;
   static final int RESERVATION_COUNTS = 3;
+  static final int DIRECTORY = 4;
 
   private static final int END = 0;
 

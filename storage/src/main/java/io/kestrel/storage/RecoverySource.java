@@ -1,12 +1,16 @@
 package io.kestrel.storage;
 
 import io.kestrel.core.replica.OfflineExecution;
+import io.kestrel.core.store.WriteAheadLog;
 import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.core.sync.snapshot.SnapshotCertificate;
 import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.batch.Vote;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.file.InvalidFileException;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.storage.disk.BadSectorDirectory;
@@ -23,59 +27,128 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A surviving data directory or backup, with the entries that its log commits. It is only read, and
- * nothing in it is verified beyond checksums.
+ * A surviving data directory, backup or archive, with the entries that its log commits. It is only
+ * read, and nothing in it is verified beyond checksums.
  */
 public final class RecoverySource {
   private final Path directory;
   private final TreeHead snapshotHead;
   private final TreeHead head;
+  private final @Nullable SnapshotCertificate certificate;
   private final List<byte[]> loggedEntries = new ArrayList<>();
 
-  /** Reads the newest snapshot of {@code directory}, and executes its log from there. */
-  public RecoverySource(Path directory, Genesis genesis) throws IOException {
+  /** A voter's last commit vote, and the epoch keys that identify the voter. */
+  public record StoredLock(Vote vote, Set<PublicKey> epochKeys) {}
+
+  /**
+   * Reads the newest snapshot of {@code directory}, and executes its log from there.
+   *
+   * @param locks of all sources; a quorum of them replaces a batch's certificate
+   * @param certifiedHeads prove cuts that the log holds without the proof of their commit
+   */
+  public RecoverySource(
+      Path directory, Genesis genesis, List<StoredLock> locks, Set<TreeHead> certifiedHeads)
+      throws IOException {
     this.directory = directory;
+
     if (!FileStorage.isDataDirectory(directory)) {
       throw new InvalidFileException(
           directory, "holds no ledger, expected a replica's data_directory or a backup");
     }
     new DataOwnership(directory).requireNetwork(genesis.getNetworkId());
-    Snapshot snapshot =
-        FileStorage.awaitsFirstSnapshot(directory) ? null : Backup.open(directory).getSnapshot();
+    Backup backup = FileStorage.awaitsFirstSnapshot(directory) ? null : Backup.open(directory);
+    Snapshot snapshot = backup == null ? null : backup.getSnapshot();
+    certificate = backup == null ? null : backup.findCertificate();
     MerkleFrontier frontier = snapshot == null ? new MerkleFrontier() : snapshot.frontier().copy();
     snapshotHead = frontier.getTreeHead();
+    int committedCount = 0;
     if (FileStorage.hasLog(directory)
         && (snapshot == null || snapshot.sequence() != Snapshot.BACKUP_SEQUENCE)) {
-      executeLog(genesis, snapshot);
+      committedCount = executeLog(genesis, snapshot, locks);
     }
-    loggedEntries.forEach(frontier::append);
-    head = frontier.getTreeHead();
+    loggedEntries.subList(0, committedCount).forEach(frontier::append);
+    TreeHead committed = frontier.getTreeHead();
+    for (byte[] entry : loggedEntries.subList(committedCount, loggedEntries.size())) {
+      frontier.append(entry);
+      committed =
+          certifiedHeads.contains(frontier.getTreeHead()) ? frontier.getTreeHead() : committed;
+    }
+    head = committed;
   }
 
-  private void executeLog(Genesis genesis, @Nullable Snapshot snapshot) throws IOException {
+  /** Returns null unless {@code directory} is a disk that has voted. */
+  public static @Nullable StoredLock findLock(Path directory) {
+    Vote vote =
+        FileStorage.hasLog(directory)
+            ? OfflineExecution.findLockedVote(createLogScanner(directory))
+            : null;
+    return vote == null ? null : new StoredLock(vote, scanEpochKeys(directory));
+  }
+
+  private static boolean isLockedByQuorum(
+      Vote vote, Configuration configuration, List<StoredLock> locks) {
+    Set<PublicKey> keys =
+        locks.stream()
+            .filter(lock -> lock.vote().equals(vote))
+            .flatMap(lock -> lock.epochKeys().stream())
+            .collect(Collectors.toSet());
+    return configuration.voters().stream()
+            .filter(voter -> keys.contains(voter.signingKey()))
+            .count()
+        >= configuration.getQuorumSize();
+  }
+
+  private static Consumer<WriteAheadLog.RecordVisitor> createLogScanner(Path directory) {
+    return visitor ->
+        LogRecovery.scanRecords(
+            openSubdirectory(directory, DirectoryStorage.LOG_DIRECTORY), visitor);
+  }
+
+  /** Fills {@link #loggedEntries}, and returns how many of them are known to be committed. */
+  private int executeLog(Genesis genesis, @Nullable Snapshot snapshot, List<StoredLock> locks)
+      throws IOException {
     FileSystemDirectory proofDirectory =
         new FileSystemDirectory(Files.createTempDirectory("kestrel-recover-"));
     try (FileProofStore proofs = new FileProofStore(proofDirectory)) {
-      OfflineExecution.executeLog(
-          genesis,
-          Ed25519.INSTANCE,
-          snapshot,
-          visitor ->
-              LogRecovery.scanRecords(openSubdirectory(DirectoryStorage.LOG_DIRECTORY), visitor),
-          proofs,
-          (buffer, offset, length) ->
-              loggedEntries.add(Arrays.copyOfRange(buffer, offset, offset + length)));
+      OfflineExecution execution =
+          new OfflineExecution(
+              genesis,
+              Ed25519.INSTANCE,
+              snapshot,
+              createLogScanner(directory),
+              proofs,
+              (buffer, offset, length) ->
+                  loggedEntries.add(Arrays.copyOfRange(buffer, offset, offset + length)));
+      for (StoredLock lock : locks) {
+        execution.executeProposal(
+            lock.vote(), voters -> isLockedByQuorum(lock.vote(), voters, locks));
+      }
+      int committedCount = loggedEntries.size();
+      locks.forEach(lock -> execution.executeProposal(lock.vote(), _ -> true));
+      execution.executeAcceptedCuts();
+      return committedCount;
     } finally {
       proofDirectory.listFiles("").forEach(proofDirectory::delete);
       Files.delete(proofDirectory.path());
     }
   }
 
-  public Path getDirectory() {
-    return directory;
+  public String getName() {
+    return directory.toString();
+  }
+
+  public boolean hasDamagedLog() {
+    return FileStorage.hasLog(directory)
+        && !LogRecovery.scanRecords(
+            openSubdirectory(directory, DirectoryStorage.LOG_DIRECTORY), (_, _) -> {});
+  }
+
+  public @Nullable SnapshotCertificate findCertificate() {
+    return certificate;
   }
 
   public TreeHead getSnapshotHead() {
@@ -89,9 +162,13 @@ public final class RecoverySource {
 
   /** Returns the epoch keys whose private keys the directory holds. They identify its voter. */
   public Set<PublicKey> readEpochKeys() {
+    return scanEpochKeys(directory);
+  }
+
+  private static Set<PublicKey> scanEpochKeys(Path directory) {
     return Files.isDirectory(directory.resolve(DirectoryStorage.EPOCH_KEYS_DIRECTORY))
         ? FileEpochKeyStore.scanPublicKeys(
-            openSubdirectory(DirectoryStorage.EPOCH_KEYS_DIRECTORY), Ed25519.INSTANCE)
+            openSubdirectory(directory, DirectoryStorage.EPOCH_KEYS_DIRECTORY), Ed25519.INSTANCE)
         : Set.of();
   }
 
@@ -134,14 +211,14 @@ public final class RecoverySource {
       entries.reset(new MerkleFrontier());
       scanEntries(snapshot.frontier().getSize(), entry -> entries.append(entry, 0, entry.length));
       if (!entries.copyFrontier().getTreeHead().equals(snapshot.frontier().getTreeHead())) {
-        throw new InvalidFileException(directory, "has changed since its audit");
+        throw new IOException(directory + " has changed since its audit");
       }
     }
     new FileSnapshotStore(root.openSubdirectory(DirectoryStorage.SNAPSHOTS_DIRECTORY))
         .write(snapshot.sequence(), snapshot.toBytes());
   }
 
-  private Directory openSubdirectory(String name) {
-    return new BadSectorDirectory(new FileSystemDirectory(directory.resolve(name)));
+  private static Directory openSubdirectory(Path directory, String subdirectory) {
+    return new BadSectorDirectory(new FileSystemDirectory(directory.resolve(subdirectory)));
   }
 }

@@ -47,7 +47,8 @@ final class Guide {
    * Returns what the commands of {@code page} printed. They run in {@code directory}, which gets
    * {@code bin/kestrel}, also on the PATH, and copies of the checkout's sample files.
    */
-  static String runCommands(String page, Path directory, Map<String, String> environment)
+  static String runCommands(
+      String page, Path directory, Map<String, String> environment, String... wrapperCommand)
       throws IOException, InterruptedException {
     String script =
         BLOCK
@@ -60,7 +61,9 @@ final class Guide {
     Path outputFile = directory.resolve("guide.output");
     Path traceFile = directory.resolve("guide.trace");
     ProcessBuilder builder =
-        new ProcessBuilder("bash", "-c", PROLOGUE + script)
+        new ProcessBuilder(
+                Stream.concat(Stream.of(wrapperCommand), Stream.of("bash", "-c", PROLOGUE + script))
+                    .toList())
             .directory(directory.toFile())
             .redirectOutput(outputFile.toFile())
             .redirectError(traceFile.toFile());

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.server.local.PortReservations;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
@@ -120,6 +122,22 @@ class GuideTest {
   }
 
   @Test
+  void followsGuideForTheDirectory() throws IOException, InterruptedException {
+    assertThat(Guide.runCommands("docs/directory.md", directory, Map.of()))
+        .containsPattern("DEUTDEFFXXX DEBLZ:50070010 +EUR=1 USD=2");
+  }
+
+  @Test
+  void followsGuideForTheLedgerStream() throws IOException, InterruptedException {
+    Path wrapper = Path.of("/usr/bin/pg_virtualenv");
+    Assumptions.assumeTrue(Files.exists(wrapper), "PostgreSQL is not installed");
+    assertThat(
+            Guide.runCommands(
+                "docs/ledger-stream.md", directory, Map.of(), wrapper.toString(), "-t"))
+        .containsSubsequence("\"amount\":\"12.50\"", "EUR|20.00");
+  }
+
+  @Test
   void followsDisasterRecovery() throws IOException, InterruptedException {
     String output = runOnOwnAddress("docs/disaster-recovery.md");
 
@@ -141,6 +159,7 @@ class GuideTest {
   void followsNetworkRecovery(String loss, String expectedVerdict)
       throws IOException, InterruptedException {
     assertThat(runOnOwnAddress("docs/network-recovery.md", Map.of("LOSS", loss)))
+        .doesNotContain("Proved: the first 0 ")
         .containsSubsequence(
             expectedVerdict, "100000 of 100000 transfers are settled", "Audit passed");
   }

@@ -48,6 +48,7 @@ public final class FeedCommand implements Callable<Integer> {
   private @Nullable Integer bankId;
 
   @Mixin private ConnectionOptions connectionOptions;
+  @Mixin private RecoveryCountOption recoveries;
   @Mixin private OutputOptions output;
 
   @Override
@@ -93,8 +94,9 @@ public final class FeedCommand implements Callable<Integer> {
 
   private Feed openFeed(AccountReader reader, int selectedBankId) {
     return switch (reader) {
-      case BankClient bank -> bank.openFeed(firstPosition);
-      case AuditorClient auditor -> auditor.openFeed(selectedBankId, firstPosition);
+      case BankClient bank -> bank.openFeed(firstPosition, recoveries.getCount());
+      case AuditorClient auditor ->
+          auditor.openFeed(selectedBankId, firstPosition, recoveries.getCount());
     };
   }
 }

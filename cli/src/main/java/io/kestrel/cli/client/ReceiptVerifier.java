@@ -114,7 +114,8 @@ final class ReceiptVerifier implements AutoCloseable {
 
   private Issuer verifyEarlierFile(ReceiptFile file) {
     try (ReceiptVerifier verifier =
-        new ReceiptVerifier(file.selectGenesis(genesis), null, membershipDirectory, timeout)) {
+        new ReceiptVerifier(
+            file.selectGenesisOffline(genesis), null, membershipDirectory, timeout)) {
       return verifier.verifyFile(file);
     }
   }

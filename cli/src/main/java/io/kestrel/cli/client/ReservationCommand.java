@@ -122,6 +122,7 @@ public final class ReservationCommand {
     private @Nullable String amount;
 
     @Mixin private IdOption id;
+    @Mixin private RecoveryCountOption recoveries;
 
     Commit() {
       super(ResultCode.OK);
@@ -130,7 +131,8 @@ public final class ReservationCommand {
     @Override
     Submission startSubmission(ProfileConnection connection) {
       BankClient bank = connection.getBank();
-      TransferReceipt reservation = connection.await(bank.getReservation(position));
+      TransferReceipt reservation =
+          connection.await(bank.getReservation(position, recoveries.getCount()));
       Transfer reserved = reservation.getTransfer();
       long minorUnits =
           amount == null ? reserved.amount() : Amounts.parse(amount, reserved.currency());
@@ -151,6 +153,7 @@ public final class ReservationCommand {
     private long position;
 
     @Mixin private IdOption id;
+    @Mixin private RecoveryCountOption recoveries;
 
     Reject() {
       super(ResultCode.REJECTED);
@@ -159,7 +162,8 @@ public final class ReservationCommand {
     @Override
     Submission startSubmission(ProfileConnection connection) {
       BankClient bank = connection.getBank();
-      TransferReceipt reservation = connection.await(bank.getReservation(position));
+      TransferReceipt reservation =
+          connection.await(bank.getReservation(position, recoveries.getCount()));
       UUID rejectionId = id.getOrCreateId(output);
       return new Submission(rejectionId, bank.rejectReservation(rejectionId, reservation));
     }

@@ -56,6 +56,7 @@ public final class ReturnCommand {
     private String reference = "";
 
     @Mixin private IdOption id;
+    @Mixin private RecoveryCountOption recoveries;
 
     Submit() {
       super(ResultCode.OK);
@@ -65,13 +66,16 @@ public final class ReturnCommand {
     Submission startSubmission(ProfileConnection connection) {
       BankClient bank = connection.getBank();
       byte[] referenceBytes = PaymentIdOptions.encodeText("--reference", reference);
+      connection.await(bank.checkPosition(position, recoveries.getCount()));
       Transfer original =
           connection.await(bank.getReturnStatus(position)).value().original().getTransfer();
       long minorUnits =
           amount == null ? original.amount() : Amounts.parse(amount, original.currency());
       UUID returnId = id.getOrCreateId(output);
       return new Submission(
-          returnId, bank.returnTransfer(returnId, position, minorUnits, referenceBytes));
+          returnId,
+          bank.returnTransfer(
+              returnId, position, minorUnits, referenceBytes, recoveries.getCount()));
     }
   }
 

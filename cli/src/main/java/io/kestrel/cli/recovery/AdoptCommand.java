@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -43,7 +42,9 @@ final class AdoptCommand implements Callable<Integer> {
       long firstVoidPosition,
       long verifiedSize,
       String region,
+      int recoveryCount,
       List<Path> keptReceipts,
+      List<Path> unconfirmedReceipts,
       List<LostReceipt> lostReceipts) {}
 
   private record LostReceipt(Path file, List<TransferView> transfers) {}
@@ -61,17 +62,24 @@ final class AdoptCommand implements Callable<Integer> {
     ClientProfile profile = profileOptions.readProfile();
     Genesis genesis = GenesisFile.read(profile.genesisFile());
     Recovery recovery = RecoverCommand.requireRecovery(profile.genesisFile(), genesis);
+    List<Path> unconfirmedReceipts = new ArrayList<>();
     List<Path> keptReceipts = new ArrayList<>();
     List<LostReceipt> lostReceipts = new ArrayList<>();
     for (Path file : receiptFiles) {
-      ProofFiles.verifyFile(
+      ReceiptFile proof =
+          ProofFiles.verifyFile(
               file,
               "a receipt of this ledger",
               ReceiptFile::decode,
-              proof -> Optional.of(proof).filter(_ -> proof.isLost(genesis)))
-          .ifPresentOrElse(
-              proof -> lostReceipts.add(new LostReceipt(file, listTransfers(proof))),
-              () -> keptReceipts.add(file));
+              decoded -> {
+                var _ = decoded.isLost(genesis);
+                return decoded;
+              });
+      if (proof.isLost(genesis)) {
+        lostReceipts.add(new LostReceipt(file, listTransfers(proof)));
+      } else {
+        (proof.needsConfirmation(genesis) ? unconfirmedReceipts : keptReceipts).add(file);
+      }
     }
     Adoption adoption;
     try {
@@ -88,7 +96,9 @@ final class AdoptCommand implements Callable<Integer> {
             adoption.firstVoidPosition(),
             adoption.verifiedSize(),
             selectRegion(genesis, recovery, profile.region()),
+            genesis.getRecoveryCount(),
             keptReceipts,
+            unconfirmedReceipts,
             lostReceipts);
     output.print(result, formatText(result, profile));
     return ExitCode.OK;
@@ -112,14 +122,21 @@ final class AdoptCommand implements Callable<Integer> {
   private static String formatText(Result result, ClientProfile profile) {
     StringBuilder text =
         new StringBuilder(
-            "Adopted network %s.\nThe old network's entries from position %d on are void."
-                .formatted(result.networkId(), result.firstVoidPosition()));
+            "Adopted network %s, with recovery count %d.\nThe old network's entries from position %d on are void."
+                .formatted(result.networkId(), result.recoveryCount(), result.firstVoidPosition()));
     text.append(
         result.verifiedSize() > result.firstVoidPosition()
             ? " This state file had verified them up to position %d. Undo them in your books, submit their IDs again, and restart each feed at position %d."
                 .formatted(result.verifiedSize() - 1, result.firstVoidPosition())
             : " This state file had verified none of them.");
     result.keptReceipts().forEach(file -> text.append("\nKept: ").append(file));
+    result
+        .unconfirmedReceipts()
+        .forEach(
+            file ->
+                text.append(
+                    "\nUnconfirmed: %s; run 'kestrel receipt verify' with this profile"
+                        .formatted(file)));
     for (LostReceipt lost : result.lostReceipts()) {
       text.append("\nLost: ").append(lost.file());
       lost.transfers().forEach(view -> text.append("\n  void: ").append(view.formatLine()));

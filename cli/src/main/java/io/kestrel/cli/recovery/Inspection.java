@@ -23,10 +23,11 @@ record Inspection(
     RecoverySource source,
     Snapshot longest,
     @Nullable Snapshot proved,
-    List<ReceiptRow> receipts) {
+    List<ReceiptRow> receipts,
+    List<String> damagedLogs) {
   /** {@code voter} is null for a backup, and for a disk without a current voter's epoch key. */
   record SourceRow(
-      Path directory,
+      String source,
       @Nullable String region,
       @Nullable String voter,
       long snapshotSize,
@@ -44,13 +45,14 @@ record Inspection(
       long provedSize,
       long survivingSize,
       List<String> regionsWithoutDisk,
-      List<Path> lostReceipts) {
+      List<Path> lostReceipts,
+      List<String> damagedLogs) {
     String formatText() {
       Table table = new Table("SOURCE", "VOTER", "SNAPSHOT SIZE", "SIZE WITH LOG");
       sources.forEach(
           row ->
               table.addRow(
-                  row.directory(),
+                  row.source(),
                   Objects.requireNonNullElse(row.voter(), "-"),
                   row.snapshotSize(),
                   row.size()));
@@ -68,6 +70,11 @@ record Inspection(
         text.append(
             "\nA disk of %s may hold more.".formatted(String.join(" or ", regionsWithoutDisk)));
       }
+      damagedLogs.forEach(
+          name ->
+              text.append(
+                  "\nWarning: the log of %s is damaged, so it may have held further entries."
+                      .formatted(name)));
       lostReceipts.forEach(file -> text.append("\nLost receipt: ").append(file));
       return text.toString();
     }
@@ -94,6 +101,7 @@ record Inspection(
         receipts.stream()
             .filter(receipt -> receipt.endPosition() > size)
             .map(ReceiptRow::file)
-            .toList());
+            .toList(),
+        damagedLogs);
   }
 }

@@ -1,19 +1,24 @@
 package io.kestrel.cli.recovery;
 
 import io.kestrel.client.ClientSettings;
+import io.kestrel.client.KestrelException;
 import io.kestrel.client.RegionConnection;
 import io.kestrel.client.Signer;
+import io.kestrel.client.Verified;
 import io.kestrel.command.CommandFailure;
+import io.kestrel.command.ErrorCodes;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.ClusterStatus;
 import io.kestrel.ledger.LedgerSnapshot;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.receipt.Checkpoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +48,7 @@ final class OldNetworkCheck {
       }
     }
     List<RegionConnection> connections = new ArrayList<>();
-    Map<String, CompletableFuture<Boolean>> answersByRegion = new LinkedHashMap<>();
+    Map<String, CompletableFuture<Optional<String>>> answersByRegion = new LinkedHashMap<>();
     try {
       configurationsByRegion.forEach(
           (region, configuration) -> {
@@ -59,18 +64,31 @@ final class OldNetworkCheck {
                 connection
                     .openOperator(signer)
                     .getDrainedLedgerHead()
-                    .handle((head, failure) -> failure == null && !head.freshness().isStale()));
+                    .handle((head, failure) -> findObjection(region, head, failure)));
           });
-      answersByRegion.forEach(
-          (region, isCommitting) -> {
-            if (isCommitting.join()) {
-              throw new CommandFailure(
-                  "the old network still commits: a quorum of region=%s has just signed that. A recovery would fork the ledger; to give up one region, use 'kestrel region retire'"
-                      .formatted(region));
-            }
-          });
+      for (CompletableFuture<Optional<String>> answer : answersByRegion.values()) {
+        Optional<String> objection = answer.join();
+        if (objection.isPresent()) {
+          throw new CommandFailure(objection.get());
+        }
+      }
     } finally {
       connections.forEach(RegionConnection::close);
     }
+  }
+
+  private static Optional<String> findObjection(
+      String region, @Nullable Verified<Checkpoint> head, @Nullable Throwable failure) {
+    if (failure instanceof KestrelException refusal
+        && ErrorCodes.isCallerError(refusal.getCode())) {
+      return Optional.of(
+          "the old network may still commit: the voters of region=%s are running, and refuse this key (%s); stop them first"
+              .formatted(region, refusal.getCode()));
+    }
+    return head == null || head.freshness().isStale()
+        ? Optional.empty()
+        : Optional.of(
+            "the old network still commits: a quorum of region=%s has just signed that. A recovery would fork the ledger; to give up one region, use 'kestrel region retire'"
+                .formatted(region));
   }
 }

@@ -7,7 +7,9 @@ import io.kestrel.auditor.StreamAudit;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.ProofFiles;
+import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.core.sync.snapshot.SnapshotCertificate;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.ClusterStatus;
 import io.kestrel.ledger.Ledger;
@@ -35,6 +37,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -52,11 +55,16 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 final class PrefixProver {
-  private record Claim(Path file, TreeHead head, boolean isCertified) {}
+  private record Claim(String name, TreeHead head, boolean isCertified) {}
 
-  private record Disk(Path directory, Set<PublicKey> epochKeys, long snapshotSize, long size) {}
+  private record Disk(
+      String name,
+      Set<PublicKey> epochKeys,
+      long snapshotSize,
+      long size,
+      @Nullable SnapshotCertificate certificate) {}
 
-  private record ClaimedEntry(Path file, ByteBuffer bytes) {}
+  private record ClaimedEntry(String name, ByteBuffer bytes) {}
 
   private final Genesis genesis;
   private final List<Disk> disks = new ArrayList<>();
@@ -64,6 +72,7 @@ final class PrefixProver {
       new PriorityQueue<>(Comparator.comparingLong(claim -> claim.head().size()));
   private final Map<Long, ClaimedEntry> claimedEntriesByPosition = new HashMap<>();
   private final List<Inspection.ReceiptRow> receipts = new ArrayList<>();
+  private final List<String> damagedLogs = new ArrayList<>();
   private final MerkleFrontier frontier = new MerkleFrontier();
 
   /** The audited state at the size of each claim. */
@@ -76,25 +85,55 @@ final class PrefixProver {
     this.genesis = genesis;
   }
 
-  void addSource(Path directory) throws IOException {
+  private interface SourceStep {
+    void readSource() throws IOException;
+  }
+
+  /** Follows every {@link #addReceipt}. */
+  void addDirectories(List<Path> directories) throws IOException {
+    List<RecoverySource.StoredLock> locks = new ArrayList<>();
+    for (Path directory : directories) {
+      runStep(
+          directory.toString(),
+          () -> Optional.ofNullable(RecoverySource.findLock(directory)).ifPresent(locks::add));
+    }
+    Set<TreeHead> certifiedHeads =
+        claims.stream().filter(Claim::isCertified).map(Claim::head).collect(Collectors.toSet());
+    for (Path directory : directories) {
+      runStep(
+          directory.toString(),
+          () -> addSource(new RecoverySource(directory, genesis, locks, certifiedHeads)));
+    }
+  }
+
+  private static void runStep(String name, SourceStep step) throws IOException {
     try {
-      RecoverySource source = new RecoverySource(directory, genesis);
-      disks.add(
-          new Disk(
-              directory,
-              source.readEpochKeys(),
-              source.getSnapshotHead().size(),
-              source.getHead().size()));
-      addClaim(new Claim(directory, source.getSnapshotHead(), false));
-      addClaim(new Claim(directory, source.getHead(), false));
-      if (longest == null || source.getHead().size() > longest.getHead().size()) {
-        longest = source;
-      }
+      step.readSource();
     } catch (DecodeException
         | VerificationException
         | InvariantViolation
-        | UncheckedIOException exception) {
-      throw createSourceFailure(directory, exception);
+        | UncheckedIOException
+        | ArchiveUnavailableException exception) {
+      throw createSourceFailure(name, exception);
+    }
+  }
+
+  private void addSource(RecoverySource source) {
+    String name = source.getName();
+    if (source.hasDamagedLog()) {
+      damagedLogs.add(name);
+    }
+    disks.add(
+        new Disk(
+            name,
+            source.readEpochKeys(),
+            source.getSnapshotHead().size(),
+            source.getHead().size(),
+            source.findCertificate()));
+    addClaim(new Claim(name, source.getSnapshotHead(), false));
+    addClaim(new Claim(name, source.getHead(), false));
+    if (longest == null || source.getHead().size() > longest.getHead().size()) {
+      longest = source;
     }
   }
 
@@ -110,10 +149,11 @@ final class PrefixProver {
                       new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId()), genesis);
               return proof.receipt();
             });
-    addClaim(new Claim(file, receipt.checkpoint().statement().getTreeHead(), true));
+    addClaim(new Claim(file.toString(), receipt.checkpoint().statement().getTreeHead(), true));
     long position = receipt.range().firstPosition();
     for (byte[] entry : receipt.range().entries()) {
-      claimedEntriesByPosition.put(position++, new ClaimedEntry(file, ByteBuffer.wrap(entry)));
+      claimedEntriesByPosition.put(
+          position++, new ClaimedEntry(file.toString(), ByteBuffer.wrap(entry)));
     }
     receipts.add(new Inspection.ReceiptRow(file, position));
   }
@@ -127,8 +167,9 @@ final class PrefixProver {
   Inspection provePrefix(AuditOptions audit, OutputOptions output) throws IOException {
     RecoverySource source = requireNonNull(longest);
     long size = source.getHead().size();
-    if (size == 0) {
-      throw new CommandFailure("no source holds an entry; pass further disks or backups");
+    if (size == 0 || !genesis.getGenesisAt(size).getNetworkId().equals(genesis.getNetworkId())) {
+      throw new CommandFailure(
+          "no source holds a ledger of this network; pass further disks or backups");
     }
     try {
       StreamAudit.auditEntries(
@@ -138,8 +179,14 @@ final class PrefixProver {
           this::checkEntry,
           audit,
           output);
-    } catch (DecodeException | VerificationException | UncheckedIOException exception) {
-      throw createSourceFailure(source.getDirectory(), exception);
+    } catch (DecodeException
+        | VerificationException
+        | UncheckedIOException
+        | ArchiveUnavailableException exception) {
+      throw createSourceFailure(source.getName(), exception);
+    }
+    for (Disk disk : disks) {
+      runStep(disk.name(), () -> verifyCertificate(disk));
     }
     Snapshot last = snapshotsBySize.lastEntry().getValue();
     List<ClusterState> clusters =
@@ -152,19 +199,30 @@ final class PrefixProver {
         clusters.stream()
             .mapToLong(cluster -> computeVouchedSize(cluster, rows))
             .reduce(certifiedSize, Math::max);
-    return new Inspection(rows, source, last, snapshotsBySize.get(provedSize), receipts);
+    return new Inspection(
+        rows, source, last, snapshotsBySize.get(provedSize), receipts, damagedLogs);
+  }
+
+  /** Takes the signers from the audited state, since a source's own snapshot may be forged. */
+  private void verifyCertificate(Disk disk) {
+    Snapshot audited = snapshotsBySize.get(disk.snapshotSize());
+    if (disk.certificate() != null && audited != null) {
+      disk.certificate()
+          .verifySnapshot(new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId()), audited);
+      certifiedSize = Math.max(certifiedSize, disk.snapshotSize());
+    }
   }
 
   private void checkEntry(byte[] entry, Ledger ledger) {
     ClaimedEntry claimed = claimedEntriesByPosition.get(frontier.getSize());
     frontier.append(entry);
     if (claimed != null && !claimed.bytes().equals(ByteBuffer.wrap(entry))) {
-      throw createForkFailure(claimed.file());
+      throw createForkFailure(claimed.name());
     }
     while (!claims.isEmpty() && claims.element().head().size() == frontier.getSize()) {
       Claim claim = claims.remove();
       if (!claim.head().equals(frontier.getTreeHead())) {
-        throw createForkFailure(claim.file());
+        throw createForkFailure(claim.name());
       }
       certifiedSize = claim.isCertified() ? frontier.getSize() : certifiedSize;
       snapshotsBySize.computeIfAbsent(
@@ -182,7 +240,7 @@ final class PrefixProver {
       for (Voter voter : cluster.getConfiguration().voters()) {
         if (voter.signingKey() != null && disk.epochKeys().contains(voter.signingKey())) {
           return new Inspection.SourceRow(
-              disk.directory(),
+              disk.name(),
               cluster.getName(),
               voter.member().name(),
               disk.snapshotSize(),
@@ -190,7 +248,7 @@ final class PrefixProver {
         }
       }
     }
-    return new Inspection.SourceRow(disk.directory(), null, null, disk.snapshotSize(), disk.size());
+    return new Inspection.SourceRow(disk.name(), null, null, disk.snapshotSize(), disk.size());
   }
 
   /** Returns the largest size that f + 1 distinct voters of {@code cluster} reach, or 0. */
@@ -208,23 +266,23 @@ final class PrefixProver {
         .orElse(0L);
   }
 
-  private CommandFailure createForkFailure(Path file) {
-    Path audited = requireNonNull(longest).getDirectory();
-    return file.equals(audited)
+  private CommandFailure createForkFailure(String name) {
+    String audited = requireNonNull(longest).getName();
+    return name.equals(audited)
         ? createSourceFailure(
-            file,
+            name,
             new VerificationException(
                 "its first %d entries do not have the root of its snapshot"
                     .formatted(frontier.getSize())))
         : new CommandFailure(
             "%s and %s have forked: their first %d entries differ; find the false one with the banks' receipts, and leave it out"
-                .formatted(file, audited, frontier.getSize()));
+                .formatted(name, audited, frontier.getSize()));
   }
 
-  private static CommandFailure createSourceFailure(Path directory, Throwable cause) {
+  private static CommandFailure createSourceFailure(String name, Throwable cause) {
     return new CommandFailure(
         "%s is damaged, incomplete or forged: %s\nLeave it out, or use another copy of it."
-            .formatted(directory, cause.getMessage()),
+            .formatted(name, cause.getMessage()),
         cause);
   }
 }

@@ -117,7 +117,8 @@ final class PrepareCommand implements Callable<Integer> {
             state.computeRecoveryHash(),
             listSuccessors(state.getClusters(), regions),
             state.getNetworkOperators(),
-            List.of());
+            List.of(),
+            inspection.getProvedSize());
     RecoverCommand.requireOperator(recovery, signer.getPublicKey());
     OldNetworkCheck.requireNoCommits(
         previous,
@@ -179,10 +180,7 @@ final class PrepareCommand implements Callable<Integer> {
 
   private List<Recovery.Successor> listSuccessors(List<ClusterState> clusters, Genesis regions) {
     List<String> activeNames =
-        clusters.stream()
-            .filter(cluster -> cluster.getStatus() == ClusterStatus.ACTIVE)
-            .map(ClusterState::getName)
-            .toList();
+        clusters.stream().filter(PrepareCommand::canHaveBanks).map(ClusterState::getName).toList();
     if (!activeNames.containsAll(successorsByRegion.keySet())) {
       throw new InputException(
           "--successor names %s, expected old regions among %s"
@@ -196,7 +194,7 @@ final class PrepareCommand implements Callable<Integer> {
       }
       String name = successorsByRegion.getOrDefault(home.getName(), home.getName());
       // A pending or cancelled region has no bank, so any successor serves.
-      int clusterId = home.getStatus() == ClusterStatus.ACTIVE ? regions.findClusterId(name) : 0;
+      int clusterId = canHaveBanks(home) ? regions.findClusterId(name) : 0;
       if (clusterId < 0) {
         throw new InputException(
             "%s has no region=%s for the banks of %s; pass --successor %s=REGION"
@@ -205,5 +203,11 @@ final class PrepareCommand implements Callable<Integer> {
       successors.add(new Recovery.Successor(cluster.getName(), clusterId));
     }
     return successors;
+  }
+
+  /** An archive's prefix can end between a retirement's command and its effect. */
+  private static boolean canHaveBanks(ClusterState cluster) {
+    return cluster.getStatus() == ClusterStatus.ACTIVE
+        || cluster.getStatus() == ClusterStatus.RETIRING;
   }
 }

@@ -52,12 +52,10 @@ final class SourceOptions {
 
   Inspection inspectSources(Genesis genesis, OutputOptions output) throws IOException {
     PrefixProver prover = new PrefixProver(genesis);
-    for (Path directory : directories) {
-      prover.addSource(directory);
-    }
     for (Path file : receiptFiles) {
       prover.addReceipt(file);
     }
+    prover.addDirectories(directories);
     return prover.provePrefix(audit, output);
   }
 }

@@ -5,26 +5,37 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.training.EmbeddedNetwork;
+import io.kestrel.core.chain.LogRecord;
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.store.WriteAheadLog;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.ledger.LedgerSnapshot;
+import io.kestrel.protocol.batch.Batch;
+import io.kestrel.protocol.batch.Payload;
+import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.server.local.Polling;
 import io.kestrel.storage.FileStorage;
 import io.kestrel.storage.RecoverySource;
+import io.kestrel.storage.disk.FileSystemDirectory;
+import io.kestrel.storage.log.LogRecovery;
 import io.kestrel.support.GenesisFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -74,6 +85,8 @@ class RecoverCommandTest {
     }
     startReplicas(old);
     lostPosition = submitPayment(old, "lost");
+    assertThat(submitReturn(old, "return", 0)).returns(0, CommandResult::exitCode);
+    assertThat(followLedger(old, old.getFile("ledger.jsonl")).exitCode()).isZero();
     stopAndSave("late");
   }
 
@@ -96,6 +109,57 @@ class RecoverCommandTest {
         .isGreaterThan(lostPosition);
     assertThat(inspectSources(old.getFile("early/lagos-1"), "--receipt", receipt).output())
         .contains("Lost receipt: " + receipt);
+  }
+
+  /** The log ends with the lock on the return's batch, as after a crash just after its receipt. */
+  @Test
+  void recoversABatchWhoseCertificateNoDiskHasSynced(@TempDir Path directory) throws IOException {
+    List<Path> disks = NAMES.stream().map(directory::resolve).toList();
+    for (Path disk : disks) {
+      copyUntilLastLock(old.getFile("late/" + disk.getFileName()), disk);
+    }
+    String prefix = "any entry from position ";
+    long expectedSize = lostPosition + 2;
+
+    assertThat(findNumber(prefix, inspectSources(disks.toArray()).output()))
+        .isEqualTo(expectedSize);
+    assertThat(
+            findNumber(
+                prefix,
+                inspectSources(disks.getFirst(), "--receipt", old.getFile("return.receipt"))
+                    .output()))
+        .isEqualTo(expectedSize);
+  }
+
+  private static void copyUntilLastLock(Path source, Path target) throws IOException {
+    List<LogRecord> records = new ArrayList<>();
+    LogRecovery.scanRecords(
+        new FileSystemDirectory(source.resolve("log")),
+        (_, bytes) -> records.add(ByteReader.decode(bytes, LogRecord::decode)));
+    int index = records.size() - 1;
+    while (!hasRequest(records.get(index))) {
+      index--;
+    }
+    Stream<LogRecord> votes =
+        records.stream().skip(index + 1).takeWhile(LogRecord.VoteState.class::isInstance);
+    try (FileStorage files = FileStorage.open(target, Runnable::run, _ -> {})) {
+      WriteAheadLog log = files.getStorage().log();
+      var _ = log.replay((_, _) -> {});
+      Stream.concat(records.stream().limit(index + 1), votes).forEach(log::append);
+      log.sync(() -> {});
+    }
+    PathUtils.copyDirectory(source.resolve("epoch-keys"), target.resolve("epoch-keys"));
+  }
+
+  private static boolean hasRequest(LogRecord record) {
+    Batch batch =
+        switch (record) {
+          case LogRecord.ProposedBatch proposed -> proposed.batch();
+          case LogRecord.ReceivedBatch received -> received.batch().batch();
+          default -> null;
+        };
+    return batch != null
+        && !ByteReader.decode(batch.getPayloadBytes(), Payload::decode).requests().isEmpty();
   }
 
   @Test
@@ -129,7 +193,7 @@ class RecoverCommandTest {
   void rejectsAForgedOrDamagedSource(@TempDir Path directory) throws IOException {
     Genesis genesis = GenesisFile.read(old.getGenesisFile());
     List<byte[]> entries = new ArrayList<>();
-    new RecoverySource(old.getFile("late/lagos-1"), genesis)
+    new RecoverySource(old.getFile("late/lagos-1"), genesis, List.of(), Set.of())
         .scanEntries(lostPosition + 1, entries::add);
     // The entry ends with its bank's signature.
     entries.getLast()[entries.getLast().length - 20] ^= 1;
@@ -172,8 +236,12 @@ class RecoverCommandTest {
       assertAdoption(second);
       assertThat(submitPayment(second, "kept")).isEqualTo(keptPosition);
       long position = submitPayment(second, "lost");
+      assertThat(position).isEqualTo(lostPosition);
+      assertThat(submitReturn(second, "return", 0).toString()).contains("ROLLED_BACK");
+      assertFollowerResumes(second);
       assertWipedVoterReturns(second);
       assertThat(runAsBank(second, "account", "balance", 2).output()).contains("3.00");
+      assertThat(submitReturn(second, "new-return", 1)).returns(0, CommandResult::exitCode);
       assertThat(readFiles(old.getFile("early"))).isEqualTo(expectedSources);
 
       NAMES.forEach(old::stopReplica);
@@ -183,6 +251,8 @@ class RecoverCommandTest {
             second, third, second.getFile("lagos-3/data"), second.getFile("lagos-4/data"));
         assertThat(runAsBank(third, "recover", "adopt", old.getFile("lost.receipt")).output())
             .contains("Lost: ");
+        assertFailure(
+            runAsBank(third, "feed", "--from", lostPosition + 1), "position=" + lostPosition);
         assertThat(submitPayment(third, "lost")).isEqualTo(position);
         assertThat(EmbeddedNetwork.runCommand("audit", "--profile", third.getFile("auditor.toml")))
             .contains("Audit passed");
@@ -214,8 +284,56 @@ class RecoverCommandTest {
         "ROLLED_BACK",
         "position=" + firstVoidPosition);
     assertThat(runAsBank(network, "feed", "--from", firstVoidPosition).exitCode()).isZero();
-    assertThat(runAsBank(network, "feed", "--from", lostPosition + 1).errorOutput())
+    assertFailure(runAsBank(network, "feed", "--from", lostPosition + 1), "ROLLED_BACK");
+    assertThat(
+            runAsBank(network, "feed", "--from", lostPosition + 1, "--recovery-count=1")
+                .errorOutput())
         .doesNotContain("ROLLED_BACK");
+    assertFailure(runAsBank(network, "reservation", "commit", lostPosition), "ROLLED_BACK");
+  }
+
+  private CommandResult submitReturn(EmbeddedNetwork network, String id, int recoveryCount) {
+    return runAsBank(
+        network,
+        "return",
+        "submit",
+        lostPosition,
+        "--recovery-count=" + recoveryCount,
+        "--id",
+        UUID.nameUUIDFromBytes(id.getBytes(StandardCharsets.UTF_8)),
+        "--receipt-file",
+        network.getFile(id + ".receipt"));
+  }
+
+  private void assertFollowerResumes(EmbeddedNetwork network) throws IOException {
+    Path file = old.getFile("ledger.jsonl");
+    int firstVoidPosition =
+        (int)
+            findNumber(
+                "voided the entries from position=", followLedger(network, file).errorOutput());
+    List<String> lines = Files.readAllLines(file);
+    Files.write(file, lines.subList(0, firstVoidPosition));
+    Files.writeString(file, lines.getLast().substring(0, 40), StandardOpenOption.APPEND);
+
+    assertThat(followLedger(network, file).exitCode()).isZero();
+
+    assertThat(Files.readAllLines(file)).hasSizeGreaterThan(firstVoidPosition);
+    assertThat(
+            EmbeddedNetwork.runCommand(
+                "ledger", "follow", "--once", "--profile", network.getFile("auditor.toml")))
+        .startsWith(Files.readString(file).strip());
+    assertFailure(followLedger(network, network.getFile("bank.toml")), "has other content");
+  }
+
+  private static CommandResult followLedger(EmbeddedNetwork network, Path file) {
+    return CommandResult.runCommand(
+        "ledger",
+        "follow",
+        "--once",
+        "--output",
+        file,
+        "--profile",
+        network.getFile("auditor.toml"));
   }
 
   /** The last payment needs the wiped voter for its quorum. */
@@ -306,7 +424,10 @@ class RecoverCommandTest {
                                     Uncheck.get(
                                             () ->
                                                 new RecoverySource(
-                                                    old.getFile(name + "/data"), genesis))
+                                                    old.getFile(name + "/data"),
+                                                    genesis,
+                                                    List.of(),
+                                                    Set.of()))
                                         .getHead())
                             .distinct()
                             .count()

@@ -112,13 +112,7 @@ public record ClientState(
   public ClientState withAdoption(@Nullable Adoption other) {
     return other == null
         ? this
-        : new ClientState(
-            networkId,
-            networkEpoch,
-            clusters,
-            readHead,
-            sentIdFilter,
-            adoption == null ? other : adoption.merge(other));
+        : new ClientState(networkId, networkEpoch, clusters, readHead, sentIdFilter, other);
   }
 
   /**

@@ -70,18 +70,6 @@ public final class TrustedState {
     state = state.withReadHead(head);
   }
 
-  /**
-   * Notes that a bank's feed starts at {@code position}, and returns the adoption that forbids
-   * that, or null.
-   */
-  public @Nullable Adoption recordFeedStart(int bankId, long position) {
-    Adoption adoption = state.adoption();
-    if (adoption != null && position == adoption.firstVoidPosition()) {
-      state = state.withAdoption(adoption.withRewoundBank(bankId));
-    }
-    return adoption != null && adoption.isVoidCursor(bankId, position) ? adoption : null;
-  }
-
   public TreeHead getLastReadHead() {
     return lastReadHead;
   }

@@ -9,6 +9,7 @@ import io.kestrel.core.api.operator.OperatorReads;
 import io.kestrel.core.api.operator.RoleMoves;
 import io.kestrel.core.api.read.ConfigurationReads;
 import io.kestrel.core.api.read.DayReads;
+import io.kestrel.core.api.read.DirectoryReads;
 import io.kestrel.core.api.read.EntryReads;
 import io.kestrel.core.api.read.Feeds;
 import io.kestrel.core.api.read.IdentityReads;
@@ -45,6 +46,7 @@ record CallRouter(
     StatementScans statementScans,
     DayReads days,
     IdentityReads identities,
+    DirectoryReads directoryReads,
     SettlementLookups settlements,
     TransferLookups transfers,
     ProgressReads progress,
@@ -103,6 +105,7 @@ record CallRouter(
       case GET_LINKED_ENTRIES -> queueRead(session, call, entries::getLinkedEntries);
       case SCAN_STATEMENT -> queueRead(session, call, statementScans::scanStatement);
       case GET_CLOSED_DAY -> queueRead(session, call, days::getClosedDay);
+      case GET_DIRECTORY -> queueRead(session, call, directoryReads::getDirectory);
       case GET_IDENTITY -> queueRead(session, call, identities::getIdentity);
       case FIND_SETTLEMENT -> queueRead(session, call, settlements::findSettlement);
       case SCAN_FEED -> queueRead(session, call, entries::scanFeed);

@@ -10,6 +10,7 @@ import io.kestrel.core.api.operator.RoleMoves;
 import io.kestrel.core.api.read.BalanceIndexer;
 import io.kestrel.core.api.read.ConfigurationReads;
 import io.kestrel.core.api.read.DayReads;
+import io.kestrel.core.api.read.DirectoryReads;
 import io.kestrel.core.api.read.EntryReads;
 import io.kestrel.core.api.read.Feeds;
 import io.kestrel.core.api.read.IdentityReads;
@@ -139,6 +140,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
             new StatementScans(ledger, store, balanceIndexer, steps),
             new DayReads(state, ledger, backend.executor(), statements, steps),
             new IdentityReads(state, ledger, statements),
+            new DirectoryReads(state, ledger, statements),
             new SettlementLookups(
                 state, ledger, store, backend.idIndex(), backend.coverage(), statements, steps),
             new TransferLookups(

@@ -1,6 +1,9 @@
 package io.kestrel.core.replica;
 
+import io.kestrel.consensus.StoredVotes;
+import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.chain.LogRecord;
 import io.kestrel.core.chain.ReplicaLog;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.CutMerge;
@@ -10,16 +13,21 @@ import io.kestrel.core.store.WriteAheadLog;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.ledger.EntrySink;
 import io.kestrel.ledger.Ledger;
-import io.kestrel.protocol.InvariantViolation;
+import io.kestrel.protocol.batch.Batch;
+import io.kestrel.protocol.batch.CertifiedBatch;
+import io.kestrel.protocol.batch.Vote;
+import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.SignatureScheme;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,15 +38,17 @@ public final class OfflineExecution {
   /** No cluster has this ID, so no chain is the own one. */
   private static final int NO_CLUSTER_ID = -1;
 
-  private OfflineExecution() {}
+  private final ReplicaLog log;
+  private final ChainStore chains;
+  private final CutExecutor executor;
 
   /**
-   * Passes the entries after {@code snapshot} to {@code entries}.
+   * Executes the cuts that the log proves committed, and passes their entries to {@code entries}.
    *
    * @param snapshot null to start at the genesis
    * @param logScanner visits the log's intact records, oldest first
    */
-  public static void executeLog(
+  public OfflineExecution(
       Genesis genesis,
       SignatureScheme scheme,
       @Nullable Snapshot snapshot,
@@ -46,10 +56,10 @@ public final class OfflineExecution {
       ConfigurationProofStore proofs,
       EntrySink entries) {
     StoppedRuntime runtime = new StoppedRuntime();
-    ReplicaLog log = new ReplicaLog(new ReadOnlyLog(logScanner, new HashMap<>()));
-    ChainStore chains = new ChainStore(NO_CLUSTER_ID, log, runtime);
+    log = new ReplicaLog(new ReadOnlyLog(logScanner, new HashMap<>()));
+    chains = new ChainStore(NO_CLUSTER_ID, log, runtime);
     Ledger ledger = new Ledger(genesis, scheme, entries);
-    CutExecutor executor =
+    executor =
         new CutExecutor(
             genesis.getNetworkId(), chains, ledger, CutMerge::new, proofs, runtime, runtime);
     chains.addListener(executor);
@@ -63,7 +73,45 @@ public final class OfflineExecution {
     ReplicatedState.replayLog(log, chains, executor, runtime);
   }
 
-  /** Keeps the records in memory, since execution reads batches again. */
+  /** Returns the subject of the last commit vote in a log, or null. */
+  public static @Nullable Vote findLockedVote(Consumer<WriteAheadLog.RecordVisitor> logScanner) {
+    byte[][] newestState = {new byte[0]};
+    logScanner.accept(
+        (_, bytes) -> {
+          if (ByteReader.decode(bytes, LogRecord::decode)
+              instanceof LogRecord.VoteState(byte[] state)) {
+            newestState[0] = state;
+          }
+        });
+    return StoredVotes.findLockedVote(newestState[0]);
+  }
+
+  /**
+   * Continues with the proposal of {@code vote}, if that extends its chain and {@code isDecided}
+   * accepts its voters. A certificate is synced only with the next vote, so a crash can lose it
+   * everywhere.
+   */
+  public void executeProposal(Vote vote, Predicate<Configuration> isDecided) {
+    Batch proposal = log.findProposal(vote.headerHash());
+    Chain chain = chains.findChain(vote.clusterId());
+    if (proposal != null
+        && chain != null
+        && chain.isExtendedBy(proposal.getHeader())
+        && isDecided.test(chain.getConfiguration())) {
+      chains.append(CertifiedBatch.create(null, proposal));
+      executor.executeAll();
+    }
+  }
+
+  /** Continues up to the newest accepted cut, which may never have committed. */
+  public void executeAcceptedCuts() {
+    for (Chain chain : chains.getChains()) {
+      executor.getProtocol().recordCommitted(chain.getTip().header().merge().acceptedCut());
+    }
+    executor.executeAll();
+  }
+
+  /** Keeps the records in memory, since execution reads batches again. It discards appends. */
   private record ReadOnlyLog(
       Consumer<WriteAheadLog.RecordVisitor> scanner, Map<Long, byte[]> recordsByAddress)
       implements WriteAheadLog {
@@ -84,7 +132,7 @@ public final class OfflineExecution {
 
     @Override
     public long append(Encodable record) {
-      throw new InvariantViolation("the replay of a log appends no record");
+      return Long.MAX_VALUE;
     }
 
     @Override

@@ -118,7 +118,7 @@ public final class BankMigrateCommand implements Callable<Integer> {
     BankClient bank = connection.getBank();
     output.printProgress(
         "Indexing the bank's feed from position %d to %d.".formatted(firstPosition, endPosition));
-    try (Feed feed = bank.openFeed(firstPosition);
+    try (Feed feed = bank.openFeed(firstPosition, bank.getRecoveryCount());
         ProgressBar progress = output.startProgressBar("Indexing")) {
       // The entry of the migration is in the feed, so only that entry ends the scan.
       long lastPosition = firstPosition - 1;

@@ -3,8 +3,11 @@ package io.kestrel.protocol.command;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.directory.AgentId;
+import io.kestrel.protocol.directory.DirectoryEntry;
 import io.kestrel.protocol.genesis.Names;
 import io.kestrel.protocol.transfer.CurrencyCodes;
+import java.util.List;
 
 /** A change of banks, accounts or auditors, which the network's operators sign. */
 public sealed interface RegistryOperation extends Operation {
@@ -86,6 +89,49 @@ public sealed interface RegistryOperation extends Operation {
     @Override
     public void encodeFields(ByteWriter writer) {
       writer.writeInt(bankId).writeShort(homeClusterId);
+    }
+  }
+
+  /**
+   * Replaces a bank's identifiers and settlement accounts in the directory. With none, it removes
+   * the bank.
+   */
+  record SetDirectoryEntry(int bankId, List<AgentId> agents, List<Long> accounts)
+      implements RegistryOperation {
+
+    public SetDirectoryEntry {
+      Arguments.requireNonNegative("bankId", bankId);
+      agents = List.copyOf(agents);
+      accounts = List.copyOf(accounts);
+      accounts.forEach(account -> Arguments.requireNonNegative("account", account));
+      if (agents.size() > DirectoryEntry.MAX_AGENT_COUNT
+          || accounts.size() > DirectoryEntry.MAX_ACCOUNT_COUNT) {
+        throw new IllegalArgumentException(
+            "agentCount=%d accountCount=%d, expected at most %d and %d"
+                .formatted(
+                    agents.size(),
+                    accounts.size(),
+                    DirectoryEntry.MAX_AGENT_COUNT,
+                    DirectoryEntry.MAX_ACCOUNT_COUNT));
+      }
+    }
+
+    static SetDirectoryEntry decodeFields(ByteReader reader) {
+      return new SetDirectoryEntry(
+          reader.readInt(),
+          reader.readList(DirectoryEntry.MAX_AGENT_COUNT, AgentId::decode),
+          reader.readList(DirectoryEntry.MAX_ACCOUNT_COUNT, ByteReader::readLong));
+    }
+
+    @Override
+    public OperationType getType() {
+      return OperationType.SET_DIRECTORY_ENTRY;
+    }
+
+    @Override
+    public void encodeFields(ByteWriter writer) {
+      writer.writeInt(bankId).writeList(agents).writeInt(accounts.size());
+      accounts.forEach(writer::writeLong);
     }
   }
 

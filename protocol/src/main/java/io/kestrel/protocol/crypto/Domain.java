@@ -46,6 +46,7 @@ public enum Domain {
   BALANCE_INDEX_PART(0x6A),
   RECOVERY(0x70),
   RECOVERED_STATE(0x71),
+  DIRECTORY_PAGE(0x72),
   TLS_BINDING(0x21);
 
   private final byte tag;

@@ -98,6 +98,8 @@ public enum ResultCode implements Encodable {
   ACCOUNT_NOT_EMPTY(72),
   ACCOUNT_CLOSED(73),
   BANK_NOT_MIGRATED(74),
+  AGENT_IN_USE(75),
+  INVALID_SETTLEMENT_ACCOUNT(76),
 
   // Member, replica and region operations.
   NAME_IN_USE(96),

@@ -1,5 +1,7 @@
 package io.kestrel.protocol.genesis;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
@@ -164,6 +166,10 @@ public final class Genesis implements Encodable {
     return recovery;
   }
 
+  public int getRecoveryCount() {
+    return listLineage().size() - 1;
+  }
+
   public Genesis withRecovery(Recovery newRecovery) {
     return new Genesis(rulesVersion, name, snapshotInterval, operators, clusters, newRecovery);
   }
@@ -181,6 +187,18 @@ public final class Genesis implements Encodable {
         new ArrayList<>(recovery == null ? List.of() : recovery.previous().listLineage());
     lineage.add(this);
     return lineage;
+  }
+
+  /**
+   * Returns the first position whose entry has changed since the network had {@code recoveryCount}
+   * recoveries, or {@link Long#MAX_VALUE}.
+   */
+  public long getFirstVoidPosition(int recoveryCount) {
+    return listLineage().stream()
+        .skip(recoveryCount + 1L)
+        .mapToLong(later -> requireNonNull(later.recovery).prefix().size())
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Returns the recovery that ended the earlier network {@code earlierNetworkId}, or null. */

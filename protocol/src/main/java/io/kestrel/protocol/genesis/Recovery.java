@@ -18,6 +18,8 @@ import java.util.function.Function;
  * @param stateHash the hash of the ledger's state after {@code prefix}
  * @param successors indexed by the cluster IDs of {@code previous}
  * @param operators the network's operators after {@code prefix}, who must sign
+ * @param provedSize the entries from here on may differ from those that {@code previous} had
+ *     committed
  */
 public record Recovery(
     TreeHead prefix,
@@ -25,7 +27,8 @@ public record Recovery(
     Hash stateHash,
     List<Successor> successors,
     OperatorSet operators,
-    List<OperatorSignature> signatures)
+    List<OperatorSignature> signatures,
+    long provedSize)
     implements Encodable {
   /** The new home of the banks of an earlier region. */
   public record Successor(String regionName, int clusterId) implements Encodable {
@@ -77,11 +80,13 @@ public record Recovery(
         Hash.decode(reader),
         reader.readList(0xffff, Successor::decode),
         OperatorSet.decode(reader),
-        reader.readList(OperatorSet.MAX_KEY_COUNT, OperatorSignature::decode));
+        reader.readList(OperatorSet.MAX_KEY_COUNT, OperatorSignature::decode),
+        reader.readNonNegativeLong("provedSize"));
   }
 
   public Recovery withSignatures(List<OperatorSignature> newSignatures) {
-    return new Recovery(prefix, previous, stateHash, successors, operators, newSignatures);
+    return new Recovery(
+        prefix, previous, stateHash, successors, operators, newSignatures, provedSize);
   }
 
   /** A client that verifies no history reads only the first three fields. */
@@ -96,6 +101,7 @@ public record Recovery(
         .write(stateHash)
         .writeList(successors)
         .write(operators)
-        .writeList(signatures);
+        .writeList(signatures)
+        .writeLong(provedSize);
   }
 }

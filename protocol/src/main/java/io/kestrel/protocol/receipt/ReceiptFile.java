@@ -122,6 +122,32 @@ public record ReceiptFile(
   }
 
   /**
+   * Returns whether the receipt's position is among a recovery's unproved entries, so that only the
+   * new network can tell if it is kept.
+   */
+  public boolean needsConfirmation(Genesis genesis) {
+    Recovery recovery = genesis.findRecoveryOf(networkId);
+    return recovery != null
+        && !isLost(genesis)
+        && receipt.range().firstPosition()
+            > recovery.provedSize() - receipt.range().entries().size()
+        && !receipt.checkpoint().statement().getTreeHead().equals(recovery.prefix());
+  }
+
+  /**
+   * Does the same as {@link #selectGenesis}, but also throws if the receipt {@link
+   * #needsConfirmation}.
+   */
+  public Genesis selectGenesisOffline(Genesis genesis) {
+    if (needsConfirmation(genesis)) {
+      throw new VerificationException(
+          "a recovery has kept an unproved entry at its position; verify it with a profile, or look"
+              + " up its ID");
+    }
+    return selectGenesis(genesis);
+  }
+
+  /**
    * Returns the genesis of the network that issued this receipt: {@code genesis}, or one that it
    * continues.
    *
@@ -144,7 +170,7 @@ public record ReceiptFile(
    *     invalid
    */
   public Issuer verify(SigningContext signing, Genesis genesis) {
-    Genesis issuing = selectGenesis(genesis);
+    Genesis issuing = selectGenesisOffline(genesis);
     SigningContext context =
         issuing.getNetworkId().equals(genesis.getNetworkId())
             ? signing

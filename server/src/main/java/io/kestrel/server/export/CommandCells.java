@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** Formats who signed a command, and its operations as {@code name(field=value ...)}. */
-final class CommandCells {
+public final class CommandCells {
   static final String HEADER = ",scope,command_hash,expiry_ms,signers,operations";
   static final String EMPTY_CELLS = ",,,,,";
 
@@ -43,7 +43,7 @@ final class CommandCells {
     return operation.getType().name().toLowerCase(Locale.ROOT);
   }
 
-  private static String formatOperation(Operation operation) {
+  public static String formatOperation(Operation operation) {
     return getOperationName(operation) + formatValue(Json.createTree(operation).without("type"));
   }
 

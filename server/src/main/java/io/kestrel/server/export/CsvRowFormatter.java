@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
  * names and addresses are restricted by {@link Names}, and a reference, the only free content, is
  * written in hexadecimal.
  */
-final class CsvRowFormatter {
+public final class CsvRowFormatter {
   static final String HEADER =
       "position,kind,region,epoch,timestamp_ms,result,bank,transfer_id,payer_account,payee_account,"
           + "amount,currency,reference_hex,detail";
@@ -88,7 +88,7 @@ final class CsvRowFormatter {
   }
 
   /** The two kinds that repeat an earlier row's bank and ID are not exported as transfers. */
-  private static String getKindName(Entry entry) {
+  public static String getKindName(Entry entry) {
     return switch (entry) {
       case TransferEntry copy when copy.isCreditCopy() -> "credit_copy";
       case TransferEntry expiry when expiry.transfer().getKind() == TransferKind.EXPIRY -> "expiry";

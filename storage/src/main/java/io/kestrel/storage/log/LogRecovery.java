@@ -27,8 +27,11 @@ public final class LogRecovery {
     this.visitor = visitor;
   }
 
-  /** Visits the intact records of a log without changing any file. */
-  public static void scanRecords(Directory directory, RecordVisitor visitor) {
+  /**
+   * Visits the intact records of a log without changing any file. Returns false if a synced record
+   * is damaged.
+   */
+  public static boolean scanRecords(Directory directory, RecordVisitor visitor) {
     LogRecovery recovery = new LogRecovery(visitor);
     for (long sequence : FileNames.listNumbers(directory, LogFiles.LOG_SUFFIX)) {
       byte[] content = directory.readFile(LogFiles.getFileName(sequence));
@@ -37,6 +40,7 @@ public final class LogRecovery {
         recovery.replayFile(content, content.length);
       }
     }
+    return recovery.listNewDamage().isEmpty();
   }
 
   /** Visits the records, and syncs them: a killed process may have left them in the page cache. */

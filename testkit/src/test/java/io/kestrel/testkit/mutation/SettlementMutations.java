@@ -33,7 +33,7 @@ final class SettlementMutations {
             Detector.create(
                 "simulator.SettlementTest",
                 "commitAfterTheDeadlineFailsAfterAnOutageOfAllRegions",
-                2),
+                0),
             "DEADLINE_PASSED"),
         new Mutation(
             "settlement: the legs before a failed one settle",
@@ -51,7 +51,7 @@ final class SettlementMutations {
             "returns more than its original paid"),
         new Mutation(
             "settlement: one voter decides a look-up",
-            "client.SettlementReader",
+            "client.StatementPoll",
             "answer.getThreshold(session.getConfiguration())",
             "1",
             Detector.create(

@@ -1,0 +1,84 @@
+package io.kestrel.auditor;
+
+import io.kestrel.command.CommandFailure;
+import io.kestrel.protocol.file.PrivateFiles;
+import io.kestrel.support.InputException;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file of {@link EntryLine}s, whose last whole line is its stored position. One process at a time
+ * appends to it.
+ */
+final class EntryLineFile implements AutoCloseable {
+  private static final int BLOCK_BYTES = 8192;
+  private static final String LINE_PREFIX = "{\"cursor\":\"";
+
+  private final Path file;
+  private final FileChannel channel;
+
+  EntryLineFile(Path file) throws IOException {
+    this.file = file;
+    channel =
+        FileChannel.open(
+            file,
+            Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
+            PrivateFiles.FILE_PERMISSIONS);
+  }
+
+  /**
+   * Locks the file, removes an incomplete last line, and returns the cursor of the last whole one.
+   */
+  @Nullable EntryCursor resumeWriting() throws IOException {
+    if (channel.tryLock() == null) {
+      throw new CommandFailure(file + " is in use; stop the follower that writes it");
+    }
+    long endOffset = findLineStart(channel.size());
+    String line = readBlock(endOffset == 0 ? 0 : findLineStart(endOffset - 1), BLOCK_BYTES);
+    if (!line.startsWith(LINE_PREFIX) && !LINE_PREFIX.startsWith(line)) {
+      throw new InputException(
+          "--output=%s has other content, expected an absent file or one that this command wrote"
+              .formatted(file));
+    }
+    EntryCursor cursor =
+        endOffset == 0
+            ? null
+            : EntryCursor.parse(line.substring(LINE_PREFIX.length()).split("\"", 2)[0]);
+    channel.truncate(endOffset).position(endOffset);
+    return cursor;
+  }
+
+  void appendLines(String lines) throws IOException {
+    Channels.newOutputStream(channel).write(lines.getBytes(StandardCharsets.UTF_8));
+    channel.force(false);
+  }
+
+  /** Returns the offset after the last newline below {@code endOffset}, or 0. */
+  private long findLineStart(long endOffset) throws IOException {
+    for (long end = endOffset; end > 0; end -= BLOCK_BYTES) {
+      long start = Math.max(0, end - BLOCK_BYTES);
+      int index = readBlock(start, (int) (end - start)).lastIndexOf('\n');
+      if (index >= 0) {
+        return start + index + 1;
+      }
+    }
+    return 0;
+  }
+
+  private String readBlock(long offset, int length) throws IOException {
+    return new String(
+        Channels.newInputStream(channel.position(offset)).readNBytes(length),
+        StandardCharsets.ISO_8859_1);
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+}

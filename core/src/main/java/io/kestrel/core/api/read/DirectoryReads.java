@@ -1,0 +1,43 @@
+package io.kestrel.core.api.read;
+
+import io.kestrel.core.api.call.Call;
+import io.kestrel.core.api.call.ExecutedState;
+import io.kestrel.core.api.session.Permissions;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.protocol.api.GetDirectory;
+import io.kestrel.protocol.directory.DirectoryEntry;
+import io.kestrel.protocol.receipt.DirectoryPage;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+
+/** Signs pages of the directory of banks. */
+public record DirectoryReads(ExecutedState state, Ledger ledger, StatementReads statements) {
+  public void getDirectory(Call call, Permissions permissions) {
+    var _ = permissions.requireAny(call);
+    GetDirectory query = call.getFrame().getGetDirectory();
+    int firstBankId = (int) Call.requireNonNegative("first_bank_id", query.getFirstBankId());
+    long revision = ledger.getDirectoryRevision();
+    Iterator<DirectoryEntry> remaining =
+        revision == query.getKnownRevision()
+            ? Collections.emptyIterator()
+            : ledger.listDirectoryEntries(firstBankId).iterator();
+    List<DirectoryEntry> entries = new ArrayList<>();
+    int itemCount = 0;
+    while (itemCount < DirectoryPage.MAX_ITEM_COUNT && remaining.hasNext()) {
+      entries.add(remaining.next());
+      itemCount += entries.getLast().countItems();
+    }
+    statements.replySigned(
+        call,
+        new DirectoryPage(
+            state.getClusterId(),
+            state.getEpoch(),
+            call.getFrame().getMinSize(),
+            revision,
+            firstBankId,
+            entries,
+            remaining.hasNext()));
+  }
+}

@@ -1,0 +1,93 @@
+package io.kestrel.ledger;
+
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.directory.AgentId;
+import io.kestrel.protocol.directory.DirectoryEntry;
+import io.kestrel.protocol.entry.ResultCode;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The directory's entries, with an index of their agents. */
+final class DirectoryTable {
+  /** Of agents and accounts together. */
+  static final int MAX_ITEM_COUNT = 65_536;
+
+  /** The immutable content of a table. */
+  record Image(long revision, List<DirectoryEntry> entries) implements Encodable {
+    static final Image EMPTY = new Image(0, List.of());
+
+    static Image decode(ByteReader reader) {
+      return new Image(
+          reader.readNonNegativeLong("revision"),
+          reader.readList(MAX_ITEM_COUNT, DirectoryEntry::decode));
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeLong(revision).writeList(entries);
+    }
+  }
+
+  private final NavigableMap<Integer, DirectoryEntry> entriesByBankId = new TreeMap<>();
+  private final Map<AgentId, Integer> bankIdsByAgent = new HashMap<>();
+  private long revision;
+  private int itemCount;
+
+  long getRevision() {
+    return revision;
+  }
+
+  Collection<DirectoryEntry> listEntries(int firstBankId) {
+    return Collections.unmodifiableCollection(entriesByBankId.tailMap(firstBankId).values());
+  }
+
+  /** Applies the command at {@code position}. After a rejection, the caller restores an image. */
+  void replaceEntry(DirectoryEntry entry, long position) {
+    DirectoryEntry previous = entriesByBankId.remove(entry.bankId());
+    if (previous != null) {
+      previous.agents().forEach(bankIdsByAgent::remove);
+      itemCount -= previous.countItems();
+    }
+    for (AgentId agent : entry.agents()) {
+      Integer ownerId = bankIdsByAgent.get(agent);
+      if (ownerId != null) {
+        throw new CommandRejection(
+            ResultCode.AGENT_IN_USE,
+            "agent=%s belongs to bankId=%d; remove it there first",
+            agent,
+            ownerId);
+      }
+    }
+    if (entry.countItems() > 0) {
+      addEntry(entry);
+    }
+    CommandRejection.requireCapacity(
+        "the directory's count of agents and accounts", itemCount, MAX_ITEM_COUNT);
+    revision = position + 1;
+  }
+
+  Image capture() {
+    return new Image(revision, List.copyOf(entriesByBankId.values()));
+  }
+
+  void restore(Image image) {
+    entriesByBankId.clear();
+    bankIdsByAgent.clear();
+    itemCount = 0;
+    image.entries().forEach(this::addEntry);
+    revision = image.revision();
+  }
+
+  private void addEntry(DirectoryEntry entry) {
+    entriesByBankId.put(entry.bankId(), entry);
+    entry.agents().forEach(agent -> bankIdsByAgent.put(agent, entry.bankId()));
+    itemCount += entry.countItems();
+  }
+}

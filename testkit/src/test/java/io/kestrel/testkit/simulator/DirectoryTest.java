@@ -1,0 +1,95 @@
+package io.kestrel.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Directory;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.LedgerSnapshot;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.command.RegistryOperation;
+import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.directory.AgentId;
+import io.kestrel.protocol.directory.DirectoryEntry;
+import io.kestrel.protocol.entry.ResultCode;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class DirectoryTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final AgentId HEAD_OFFICE = AgentId.parse("AAAADEFF");
+  private static final AgentId BRANCH = AgentId.parse("AAAADEFF500");
+
+  private final Simulation simulation =
+      new Simulation(SimulationSettings.create(1, 4, 4, 4)).start();
+
+  @Test
+  void resolvesABranchToItsHeadOfficeUnlessItIsListed() {
+    assertThat(readDirectory().listEntries()).isEmpty();
+    setEntry(0, List.of(HEAD_OFFICE), 0L);
+    assertThat(readDirectory().findEntry(BRANCH).orElseThrow().findAccount("EUR")).hasValue(0);
+
+    setEntry(1, List.of(BRANCH), 1L);
+    setEntry(0, List.of());
+
+    assertThat(readDirectory().findEntry(BRANCH).orElseThrow().findAccount("EUR")).hasValue(1);
+    assertThat(readDirectory().findEntry(HEAD_OFFICE)).isEmpty();
+    assertThat(readDirectory()).isSameAs(readDirectory());
+  }
+
+  @Test
+  void rejectedEntryChangesNothing() {
+    setEntry(0, List.of(HEAD_OFFICE), 0L);
+    setEntry(1, List.of(BRANCH), 1L);
+
+    assertThat(setEntry(1, List.of(AgentId.parse("AAAADEFFXXX"))))
+        .isEqualTo(ResultCode.AGENT_IN_USE);
+    assertThat(setEntry(1, List.of(), 0L)).isEqualTo(ResultCode.INVALID_SETTLEMENT_ACCOUNT);
+    assertThat(setEntry(1, List.of(), 1L, 1L)).isEqualTo(ResultCode.INVALID_SETTLEMENT_ACCOUNT);
+    assertThat(setEntry(1, List.of(), 99L)).isEqualTo(ResultCode.UNKNOWN_ACCOUNT);
+
+    assertThat(readDirectory().listEntries())
+        .flatMap(DirectoryEntry::agents)
+        .containsExactly(HEAD_OFFICE, BRANCH);
+  }
+
+  @Test
+  void readsSeveralPagesAndKeepsThemInASnapshot() {
+    for (int bankId : List.of(0, 1, 2, 3, 4, 5)) {
+      setEntry(
+          bankId,
+          IntStream.range(0, DirectoryEntry.MAX_AGENT_COUNT)
+              .mapToObj(index -> AgentId.parse("USABA:" + bankId + "-" + index))
+              .toList(),
+          (long) bankId);
+    }
+    Ledger restored =
+        new Ledger(simulation.getGenesis(), FastSignatureScheme.INSTANCE, (_, _, _) -> {});
+    restored.restore(
+        ByteReader.decode(
+            simulation.getNewestLedger().captureSnapshot().toBytes(), LedgerSnapshot::decode));
+
+    assertThat(readDirectory().listEntries())
+        .hasSize(6)
+        .containsExactlyElementsOf(restored.listDirectoryEntries(0));
+  }
+
+  private ResultCode setEntry(int bankId, List<AgentId> agents, Long... accounts) {
+    return simulation.await(
+        "the command",
+        simulation
+            .getOperator()
+            .submit(
+                Scope.NETWORK,
+                List.of(
+                    new RegistryOperation.SetDirectoryEntry(bankId, agents, List.of(accounts)))),
+        TIMEOUT);
+  }
+
+  private Directory readDirectory() {
+    return simulation
+        .await("the directory", simulation.getBanks().getClient(4).getDirectory(), TIMEOUT)
+        .value();
+  }
+}
