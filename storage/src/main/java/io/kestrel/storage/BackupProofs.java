@@ -69,9 +69,11 @@ record BackupProofs(ProofFileReader reader, SigningContext signing) {
 
   private List<ConfigurationProof> readPage(Configuration first, long endEpoch) {
     List<ConfigurationProof> page = new ArrayList<>();
-    ConfigurationProof proof;
-    while (page.size() < Math.min(PAGE_PROOF_COUNT, endEpoch - first.epoch())
-        && (proof = reader.findProof(first.clusterId(), first.epoch() + page.size())) != null) {
+    while (page.size() < Math.min(PAGE_PROOF_COUNT, endEpoch - first.epoch())) {
+      ConfigurationProof proof = reader.findProof(first.clusterId(), first.epoch() + page.size());
+      if (proof == null) {
+        break;
+      }
       page.add(proof);
     }
     return page;

@@ -411,7 +411,7 @@ long getAcceptedHeight(int clusterId, CutId term) {
         new Mutation(
             "divergence: stored nodes not compared",
             "storage.entries.SegmentFiles",
-            "Arrays.equals(block.copyStoredNodes(end), stored.nodes())",
+            "Arrays.equals(block.copyStoredNodes(end), stored.getNodes())",
             "true",
             Detector.create(
                 "simulator.DivergenceTest",

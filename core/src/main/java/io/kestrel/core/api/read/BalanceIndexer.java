@@ -27,6 +27,9 @@ public final class BalanceIndexer {
 
   private static final long RATE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Each task queues behind a backfill's responses, so it indexes more than those can hold. */
+  private static final int MAX_PAGE_COUNT_PER_TASK = 64;
+
   private final BalanceIndex index;
   private final EntryStore store;
   private final Workers workers;
@@ -85,11 +88,24 @@ public final class BalanceIndexer {
     isUpdating = true;
     workers.submit(
         Workers.Pool.MAINTENANCE,
-        index::indexEntries,
+        this::indexPages,
         hasAdvanced -> {
           isUpdating = false;
           awaitsTick = !hasAdvanced;
           startUpdate();
         });
+  }
+
+  /** Runs on a worker, and returns false if the next entry is not stored. */
+  private boolean indexPages() {
+    boolean hasAdvanced = index.indexEntries();
+    for (int pageCount = 1;
+        hasAdvanced
+            && pageCount < MAX_PAGE_COUNT_PER_TASK
+            && store.getSize() - index.getIndexedSize() >= MIN_LAG_ENTRY_COUNT;
+        pageCount++) {
+      hasAdvanced = index.indexEntries();
+    }
+    return hasAdvanced;
   }
 }

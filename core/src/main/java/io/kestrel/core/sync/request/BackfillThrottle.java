@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
  * The rate at which a backfill may fetch. Like delay-based congestion control, it compares a delay
  * with its recent minimum: here the time from a cut's timestamp to its execution, which rises when
  * the backfill takes cores, disks or links from ordering. A clock's offset cancels out, and a lying
- * coordinator can only hold the rate at its minimum. Used on the replica thread.
+ * coordinator can only move the rate between its bounds. Used on the replica thread.
  */
 public final class BackfillThrottle {
   /** Enough to finish while ordering is slow for another reason. */
@@ -16,6 +16,12 @@ public final class BackfillThrottle {
   static final double INITIAL_BYTES_PER_SECOND = 8e6;
 
   static final long MAX_EXCESS_DELAY_MILLIS = 15;
+
+  /** The jitter is tolerated too, since the minimum of a noisy delay is far below its mean. */
+  private static final double MAX_JITTER_MILLIS = 50;
+
+  private static final double DELAY_GAIN = 1.0 / 4;
+  private static final double JITTER_GAIN = 1.0 / 8;
 
   /** The minimum covers one or two of these, so it follows a new coordinator or a clock's step. */
   static final long WINDOW_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -27,6 +33,9 @@ public final class BackfillThrottle {
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
   private double delaySumMillis;
   private int cutCount;
+  private double lastDelayMillis = Double.NaN;
+  private double smoothedDelayMillis;
+  private double jitterMillis;
   private long windowIndex;
   private double minDelayMillis = Double.POSITIVE_INFINITY;
   private double previousMinDelayMillis = Double.POSITIVE_INFINITY;
@@ -59,10 +68,12 @@ public final class BackfillThrottle {
     }
     boolean isDelayed = false;
     if (cutCount > 0) {
-      double delayMillis = delaySumMillis / cutCount;
-      minDelayMillis = Math.min(minDelayMillis, delayMillis);
+      updateEstimates(delaySumMillis / cutCount);
+      minDelayMillis = Math.min(minDelayMillis, smoothedDelayMillis);
       isDelayed =
-          delayMillis - Math.min(minDelayMillis, previousMinDelayMillis) > MAX_EXCESS_DELAY_MILLIS;
+          Math.min(smoothedDelayMillis, lastDelayMillis)
+                  - Math.min(minDelayMillis, previousMinDelayMillis)
+              > MAX_EXCESS_DELAY_MILLIS + jitterMillis;
     }
     bytesPerSecond =
         isDelayed && bytesPerSecond >= MIN_BYTES_PER_SECOND
@@ -71,5 +82,19 @@ public final class BackfillThrottle {
     delaySumMillis = 0;
     cutCount = 0;
     return isDelayed;
+  }
+
+  private void updateEstimates(double delayMillis) {
+    if (Double.isNaN(lastDelayMillis)) {
+      smoothedDelayMillis = delayMillis;
+    } else {
+      smoothedDelayMillis += DELAY_GAIN * (delayMillis - smoothedDelayMillis);
+      jitterMillis =
+          Math.min(
+              MAX_JITTER_MILLIS,
+              jitterMillis
+                  + JITTER_GAIN * (Math.abs(delayMillis - lastDelayMillis) - jitterMillis));
+    }
+    lastDelayMillis = delayMillis;
   }
 }

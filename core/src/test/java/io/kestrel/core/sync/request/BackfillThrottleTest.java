@@ -3,6 +3,8 @@ package io.kestrel.core.sync.request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 class BackfillThrottleTest {
@@ -43,6 +45,22 @@ class BackfillThrottleTest {
 
     runWithDelay(RAMP, 200);
     assertThat(throttle.getBytesPerSecond()).isEqualTo((double) MAX_BYTES_PER_SECOND);
+  }
+
+  @Test
+  void jitterAloneDoesNotHoldTheRateDown() {
+    RandomGenerator random = new SplittableRandom(1);
+    double rateSum = 0;
+    for (int tick = 0; tick < 600; tick++) {
+      runWithDelay(TICK, 200 + random.nextLong(80));
+      rateSum += throttle.getBytesPerSecond();
+    }
+    assertThat(rateSum / 600).isGreaterThan(0.8 * MAX_BYTES_PER_SECOND);
+
+    for (int tick = 0; tick < 20; tick++) {
+      runWithDelay(TICK, 280 + random.nextLong(80));
+    }
+    assertThat(throttle.getBytesPerSecond()).isEqualTo(BackfillThrottle.MIN_BYTES_PER_SECOND);
   }
 
   @Test
