@@ -77,8 +77,8 @@ final class RecentTransferIds {
     @Override
     protected long computeKeyHash(long seed, int keyIndex) {
       int offset = keyIndex * FIELDS_PER_KEY;
-      return TransferKey.computeHash(
-          seed, (int) fields[offset], fields[offset + 1], fields[offset + 2]);
+      int bankId = (int) fields[offset];
+      return TransferKey.computeHash(seed, bankId, fields[offset + 1], fields[offset + 2]);
     }
   }
 
