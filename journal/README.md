@@ -32,6 +32,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Datagrams with parity between regions](datagram-transport.md)
 - [Parity over many TCP connections when UDP is blocked](tcp-tunnels.md)
 - [Streams, standbys and hand-over in the exchange](exchange-streams.md)
+- [What a round costs in the exchange](round-cost.md)
 
 ## Membership and state transfer
 

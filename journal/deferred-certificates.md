@@ -1,6 +1,6 @@
 # Verifying only the certificates that something waits for
 
-The proof by a cut was [later removed](bugs/unprovable-logged-batch.md) for live batches.
+The proof by a cut was [later removed](bugs/unprovable-logged-batch.md) for live batches, and [then restored](round-cost.md).
 
 **Problem.** Every replica verified a quorum of signatures for every batch of every other chain. At 25 clusters of 40 and 20 batches a second that is
 13,000 signatures a second, or 0.7 core on the thread that also votes.

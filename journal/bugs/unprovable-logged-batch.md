@@ -18,3 +18,5 @@ The correct voters of the quorum that first imports a batch therefore hold a val
 41% for 5 of 13, and 71% for 25 of 40. That was not measured again. Banks' signatures are unaffected.
 
 **Test.** `DeferredVerificationTest.logsNoDamagedCertificate`. It shows the damaged certificate, and not the stall. The test of the saving was removed with the saving.
+
+**Later.** [Hashes in more headers](../round-cost.md#why-every-logged-batch-can-be-proved) replaced this fix, and brought the saving back.

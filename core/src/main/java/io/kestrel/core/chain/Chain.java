@@ -21,16 +21,11 @@ public final class Chain {
   /** Covers a connection attempt that began just before the return, and the next one. */
   private static final long RETURN_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private static final int RECENT_LINK_COUNT = 16;
-
   private final int clusterId;
   private final LinkArchive archive = new LinkArchive();
 
   /** The links after the archived ones. The last link is always among them. */
   private final List<ChainLink> links = new ArrayList<>();
-
-  /** The newest archived links by height modulo the length, which saves decoding them. */
-  private final @Nullable ChainLink[] recentLinks = new ChainLink[RECENT_LINK_COUNT];
 
   /** The newest tip that has a certificate, or else the first base. */
   private ChainTip certifiedTip;
@@ -104,13 +99,9 @@ public final class Chain {
               .formatted(clusterId, height, getBaseHeight(), getHeight()));
     }
     int index = (int) (height - getBaseHeight());
-    if (index >= archive.getLinkCount()) {
-      return links.get(index - archive.getLinkCount());
-    }
-    ChainLink recent = recentLinks[(int) (height % RECENT_LINK_COUNT)];
-    return recent != null && recent.getHeader().height() == height
-        ? recent
-        : archive.getLink(index);
+    return index < archive.getLinkCount()
+        ? archive.getLink(index)
+        : links.get(index - archive.getLinkCount());
   }
 
   public BatchHeader getHeader(long height) {
@@ -150,10 +141,7 @@ public final class Chain {
   /** Compacts the links below {@code height}, and returns the objects that it has replaced. */
   List<ChainLink> archiveBelow(long height) {
     List<ChainLink> archived = takeUnarchivedBelow(height);
-    for (ChainLink link : archived) {
-      archive.addLink(link);
-      recentLinks[(int) (link.getHeader().height() % RECENT_LINK_COUNT)] = link;
-    }
+    archived.forEach(archive::addLink);
     return archived;
   }
 

@@ -42,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BatchExchange implements BatchFetcher, ChainListener, ExecutionListener {
 
+  /** A large network has many routes, and updates them less often. */
+  private static final int MAX_TICKS_PER_UPDATE = 4;
+
   private final SigningContext signing;
   private final ChainStore chains;
   private final PeerDirectory directory;
@@ -57,6 +60,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
   private final BatchUrgency urgency;
   private final LocalSpreader spreader;
   private final NavigableMap<Integer, ChainFollower> followers = new TreeMap<>();
+  private long tickCount = -1;
   private boolean proofsChanged;
   private @Nullable Cancellable repairTimer;
   private long repairDueNanos = Long.MAX_VALUE;
@@ -268,7 +272,9 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
 
   private void onTick() {
     timing.onTick();
-    updateFollowers();
+    if (++tickCount % Math.min(MAX_TICKS_PER_UPDATE, directory.scaleInterval(1)) == 0) {
+      updateFollowers();
+    }
     publisher.onTick();
   }
 

@@ -10,7 +10,6 @@ import io.kestrel.core.chain.ReplicaLog;
 import io.kestrel.core.exchange.ExchangeMessage.Content;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
-import io.kestrel.core.runtime.TimingPolicy;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.protocol.batch.Batch;
@@ -44,6 +43,7 @@ final class BatchPublisher implements ChainListener {
   static final int MAX_FETCHES_PER_PEER = 8;
   private static final long LOCAL_STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  private static final long STANDBY_STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
   private static final long IDLE_STATUS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ChainStore chains;
@@ -270,14 +270,17 @@ final class BatchPublisher implements ChainListener {
     ownLeader = leader;
   }
 
-  /** A silent route to or from the coordinator delays every region, and no cut reveals it. */
+  /**
+   * A silent route to or from the coordinator delays every region, and no cut reveals it. The
+   * number of other routes grows quadratically, and so does their interval.
+   */
   private long getStandbyIntervalNanos(PublicKey subscriber, Chain ownChain) {
     int coordinatorId = ownChain.getTip().header().merge().acceptedCut().clusterId();
     Peer peer = directory.findPeer(subscriber);
     return coordinatorId == ownChain.getClusterId()
             || (peer != null && peer.clusterId() == coordinatorId)
-        ? TimingPolicy.DEFAULT.jitterNanos() * 3 / 4
-        : directory.scaleInterval(TimingPolicy.DEFAULT.getRemoteJitterNanos() * 3 / 4);
+        ? directory.scaleInterval(STANDBY_STATUS_INTERVAL_NANOS)
+        : directory.scaleInterval(directory.scaleInterval(2 * STANDBY_STATUS_INTERVAL_NANOS));
   }
 
   /** Sends the batches from {@code firstHeight} to {@code lastHeight} without a request. */
@@ -307,13 +310,17 @@ final class BatchPublisher implements ChainListener {
     long nowNanos = scheduler.getMonotonicNanos();
 
     tickCount++;
+    // A large network renews less often, and its leases survive a lost renewal too.
+    long extensionNanos =
+        2
+            * (directory.getEventLoopLagNanos()
+                + timing.scalePeriod(Scheduler.TICK_NANOS)
+                - Scheduler.TICK_NANOS);
     for (Map<PublicKey, Lease> leases : leasesByClusterId.values()) {
-      leases
-          .values()
-          .removeIf(lease -> lease.hasEnded(nowNanos - 2 * directory.getEventLoopLagNanos()));
+      leases.values().removeIf(lease -> lease.hasEnded(nowNanos - extensionNanos));
       leases.forEach(
           (peer, lease) -> {
-            if (lease.isUnansweredSince(nowNanos - Scheduler.TICK_NANOS)) {
+            if (lease.isUnansweredSince(nowNanos - timing.scalePeriod(Scheduler.TICK_NANOS))) {
               sendStatus(peer, lease);
             }
           });

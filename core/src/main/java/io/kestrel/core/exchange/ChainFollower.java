@@ -220,7 +220,7 @@ final class ChainFollower {
       ExchangeMessage.Forward forward, BatchDelivery delivery, boolean wasHeld) {
     pendingForward = null;
     forwardedHeight = forward.height();
-    if (!wasHeld) {
+    if (!wasHeld && delivery.delivery() == Delivery.SPREAD) {
       spreader.forwardBatch(forward.receivers(), delivery.encodeSpread());
     } else if (decodeHeldCopy(delivery) instanceof CertifiedBatch copy) {
       spreader.forwardBatch(

@@ -235,11 +235,7 @@ final class ChainSubscriptions {
       restartBlockedStream();
     }
     updateAbsenceBackup(chain, rank);
-    long intervalNanos = POLICY.getRenewalNanos();
-    long activeNanos = receivesBatches() ? intervalNanos : directory.scaleInterval(intervalNanos);
-    sendSubscriptions(
-        height,
-        context.timing().isIdle() ? 2 * intervalNanos : Math.min(2 * intervalNanos, activeNanos));
+    sendSubscriptions(height, context.timing().getRenewalNanos());
   }
 
   private void evaluateRoutes(long height) {

@@ -56,6 +56,12 @@ final class ExchangeTiming {
     return policy;
   }
 
+  /** Returns the time between renewals: up to twice the usual one in an idle or a large network. */
+  long getRenewalNanos() {
+    long baseNanos = policy.getRenewalNanos();
+    return isIdle() ? 2 * baseNanos : Math.min(2 * baseNanos, directory.scaleInterval(baseNanos));
+  }
+
   /** Lengthens the period of a task whose cost grows with the network. */
   long scalePeriod(long basePeriodNanos) {
     return Math.min(
@@ -103,9 +109,10 @@ final class ExchangeTiming {
   void recordCut() {
     long gapNanos = scheduler.getMonotonicNanos() - lastCutNanos;
     lastCutNanos += gapNanos;
-    if (gapNanos >= 0 && gapNanos < 2 * MAX_CUT_INTERVAL_NANOS) {
-      cutIntervalNanos +=
-          (Math.min(gapNanos, MAX_CUT_INTERVAL_NANOS) - cutIntervalNanos) / CUT_SMOOTHING_COUNT;
+    long maxNanos =
+        Math.min(directory.scaleInterval(MAX_CUT_INTERVAL_NANOS), 2 * MAX_CUT_INTERVAL_NANOS);
+    if (gapNanos >= 0 && gapNanos < maxNanos + MAX_CUT_INTERVAL_NANOS) {
+      cutIntervalNanos += (Math.min(gapNanos, maxNanos) - cutIntervalNanos) / CUT_SMOOTHING_COUNT;
     }
   }
 
@@ -121,7 +128,11 @@ final class ExchangeTiming {
 
   /** Returns the longest time for which the batch with {@code header} waits for a proof by hash. */
   long getProofTimeoutNanos(BatchHeader header) {
-    return Math.min(PROOF_INTERVAL_COUNT * getSpreadDelayNanos(header), policy.getRenewalNanos());
+    long intervalNanos = getSpreadDelayNanos(header);
+    return Math.clamp(
+        policy.getRenewalNanos(),
+        PROOF_INTERVAL_COUNT / 2 * intervalNanos,
+        PROOF_INTERVAL_COUNT * intervalNanos);
   }
 
   /** Notes a batch with ledger records, of any chain. */
