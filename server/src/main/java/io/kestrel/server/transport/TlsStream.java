@@ -49,6 +49,10 @@ final class TlsStream {
         var _ = channel.close();
         return;
       }
+      // The engine reports an invalid record only as an alert that it wants to send.
+      if (result.getHandshakeStatus() == SSLEngineResult.HandshakeStatus.NEED_WRAP) {
+        throw new SSLException("a TLS record is invalid, expected authentic application data");
+      }
       if (input.hasRemaining()) {
         requireProgress(result);
       }
