@@ -67,16 +67,21 @@ final class QuorumTracker {
    */
   OptionalLong findQuorumSyncNanos(long ownSyncNanos) {
     long nowNanos = scheduler.getMonotonicNanos();
-    // A voter that is not stalled sends no status, and counts as fast.
-    return LongStream.concat(
-            LongStream.of(ownSyncNanos),
-            IntStream.range(0, reportedSyncNanos.length)
-                .filter(isPeerReachable)
-                .mapToLong(
-                    index -> nowNanos < reportExpiryNanos[index] ? reportedSyncNanos[index] : 0))
-        .filter(syncNanos -> syncNanos != ViewStatus.UNAVAILABLE)
-        .sorted()
-        .skip(configuration.getQuorumSize() - 1)
-        .findFirst();
+    long[] availableSyncNanos = new long[reportedSyncNanos.length + 1];
+    int availableCount = 0;
+    if (ownSyncNanos != ViewStatus.UNAVAILABLE) {
+      availableSyncNanos[availableCount++] = ownSyncNanos;
+    }
+    for (int index = 0; index < reportedSyncNanos.length; index++) {
+      // A voter that is not stalled sends no status, and counts as fast.
+      long syncNanos = nowNanos < reportExpiryNanos[index] ? reportedSyncNanos[index] : 0;
+      if (syncNanos != ViewStatus.UNAVAILABLE && isPeerReachable.test(index)) {
+        availableSyncNanos[availableCount++] = syncNanos;
+      }
+    }
+    Arrays.sort(availableSyncNanos, 0, availableCount);
+    return availableCount < configuration.getQuorumSize()
+        ? OptionalLong.empty()
+        : OptionalLong.of(availableSyncNanos[configuration.getQuorumSize() - 1]);
   }
 }

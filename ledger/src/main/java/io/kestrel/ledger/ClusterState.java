@@ -308,7 +308,12 @@ public final class ClusterState {
   }
 
   private @Nullable MemberState findMemberWhere(Predicate<MemberState> condition) {
-    return members.stream().filter(condition).findFirst().orElse(null);
+    for (MemberState member : members) {
+      if (condition.test(member)) {
+        return member;
+      }
+    }
+    return null;
   }
 
   void encode(ByteWriter writer, int formatVersion) {

@@ -1,5 +1,6 @@
 package io.kestrel.core.health;
 
+import java.util.ArrayList;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
@@ -201,13 +202,12 @@ public final class HealthMonitor {
       return;
     }
     Topology topology = ledger.getTopology();
-    List<Chain> newestFirst =
-        chains.getChains().stream()
-            .filter(chain -> topology.clusterIds().contains(chain.getClusterId()))
-            .sorted(
-                Comparator.comparingLong((Chain chain) -> chain.getLastLink().getArrivalNanos())
-                    .reversed())
-            .toList();
+    List<Chain> newestFirst = new ArrayList<>(chains.getChains());
+    newestFirst.removeIf(chain -> !topology.clusterIds().contains(chain.getClusterId()));
+    newestFirst.sort(
+        (first, second) ->
+            Long.compare(
+                second.getLastLink().getArrivalNanos(), first.getLastLink().getArrivalNanos()));
     for (int index = 0; index < newestFirst.size(); index++) {
       Chain chain = newestFirst.get(index);
       boolean isNeeded =

@@ -1,5 +1,9 @@
 package io.kestrel.server.runtime;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.netty.channel.EventLoop;
@@ -20,6 +24,9 @@ public final class ReplicaThread implements Scheduler, Executor {
   private final EventLoop loop;
   private final long originNanos = System.nanoTime();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
+
+  /** The tasks of one period share a timer. Guarded by this. */
+  private final Map<Long, List<Runnable>> tasksByPeriodNanos = new HashMap<>();
 
   public ReplicaThread(EventLoop loop) {
     this.loop = loop;
@@ -98,12 +105,20 @@ public final class ReplicaThread implements Scheduler, Executor {
 
   /** Runs {@code task} at multiples of its period, so that periodic tasks share wake-ups. */
   @Override
-  public void schedulePeriodically(long periodNanos, Runnable task) {
+  public synchronized void schedulePeriodically(long periodNanos, Runnable task) {
+    List<Runnable> tasks = tasksByPeriodNanos.computeIfAbsent(periodNanos, _ -> new CopyOnWriteArrayList<>());
+    tasks.add(task);
+    if (tasks.size() == 1) {
+      scheduleNextPeriod(periodNanos, tasks);
+    }
+  }
+
+  private void scheduleNextPeriod(long periodNanos, List<Runnable> tasks) {
     schedule(
         periodNanos - (getMonotonicNanos() - originNanos) % periodNanos,
         () -> {
-          task.run();
-          schedulePeriodically(periodNanos, task);
+          tasks.forEach(this::dispatch);
+          scheduleNextPeriod(periodNanos, tasks);
         });
   }
 }

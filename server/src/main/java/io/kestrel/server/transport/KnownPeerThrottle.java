@@ -20,12 +20,16 @@ final class KnownPeerThrottle {
   private static final int FRAME_COST_BYTES = 8 << 10;
 
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final int MIN_EVICTION_THRESHOLD = 1_024;
 
   private final Scheduler scheduler;
   private final Diagnostics diagnostics;
 
   /** The budgets that have recently been charged. */
   private final Map<PublicKey, TokenBucket> budgets = new HashMap<>();
+
+  /** The number of budgets at which the full ones are dropped. */
+  private int evictionThreshold = MIN_EVICTION_THRESHOLD;
 
   KnownPeerThrottle(Scheduler scheduler, Diagnostics diagnostics) {
     this.scheduler = scheduler;
@@ -56,7 +60,10 @@ final class KnownPeerThrottle {
   private TokenBucket getBudget(PublicKey peer) {
     TokenBucket budget = budgets.get(peer);
     if (budget == null) {
-      budgets.values().removeIf(TokenBucket::isFull);
+      if (budgets.size() >= evictionThreshold) {
+        budgets.values().removeIf(TokenBucket::isFull);
+        evictionThreshold = Math.max(MIN_EVICTION_THRESHOLD, 2 * budgets.size());
+      }
       budget = new TokenBucket(scheduler, MAX_BYTES_PER_SECOND, BURST_NANOS);
       budgets.put(peer, budget);
     }
