@@ -7,8 +7,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /** Tracks whether a quorum of one epoch's voters responds, and how fast its disks are. */
 final class QuorumTracker {

@@ -1,6 +1,5 @@
 package io.kestrel.core.health;
 
-import java.util.ArrayList;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
@@ -18,7 +17,7 @@ import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.membership.Voter;
 import io.kestrel.protocol.runtime.Scheduler;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

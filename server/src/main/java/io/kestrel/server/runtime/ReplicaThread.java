@@ -1,15 +1,15 @@
 package io.kestrel.server.runtime;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.AbstractEventExecutor;
 import io.netty.util.concurrent.SingleThreadEventExecutor;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -106,7 +106,8 @@ public final class ReplicaThread implements Scheduler, Executor {
   /** Runs {@code task} at multiples of its period, so that periodic tasks share wake-ups. */
   @Override
   public synchronized void schedulePeriodically(long periodNanos, Runnable task) {
-    List<Runnable> tasks = tasksByPeriodNanos.computeIfAbsent(periodNanos, _ -> new CopyOnWriteArrayList<>());
+    List<Runnable> tasks =
+        tasksByPeriodNanos.computeIfAbsent(periodNanos, _ -> new CopyOnWriteArrayList<>());
     tasks.add(task);
     if (tasks.size() == 1) {
       scheduleNextPeriod(periodNanos, tasks);

@@ -17,7 +17,10 @@ final class LoopBuffers {
 
   private static final int MAX_READ_BYTES = 32 << 10;
 
-  /** Exceeds the headers and tags of the records of one write, and the session tickets before the first. */
+  /**
+   * Exceeds the headers and tags of the records of one write, and the session tickets before the
+   * first.
+   */
   private static final int RECORD_OVERHEAD_BYTES = 4 << 10;
 
   /**
