@@ -20,6 +20,7 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -197,10 +198,9 @@ final class ChainFollower {
     } else if (spreads
         && timely
         && delivery.delivery() == Delivery.SUBSCRIPTION
-        && height > spreadHeight
-        && decodeHeldCopy(delivery) instanceof CertifiedBatch copy) {
+        && height > spreadHeight) {
       // This tells a local replica that it can end its backup.
-      spreadBatch(copy);
+      decodeHeldCopy(delivery).ifPresent(this::spreadBatch);
     }
     if (timely && (verifier.holdsHeight(height) || height <= verifier.getReceivedHeight())) {
       // Any voter may pass on the relay's copy of a heavy chain.
@@ -222,9 +222,10 @@ final class ChainFollower {
     forwardedHeight = forward.height();
     if (!wasHeld && delivery.delivery() == Delivery.SPREAD) {
       spreader.forwardBatch(forward.receivers(), delivery.encodeSpread());
-    } else if (decodeHeldCopy(delivery) instanceof CertifiedBatch copy) {
-      spreader.forwardBatch(
-          forward.receivers(), BatchDelivery.encodeMessage(Delivery.SPREAD, copy));
+    } else {
+      decodeHeldCopy(delivery)
+          .map(copy -> BatchDelivery.encodeMessage(Delivery.SPREAD, copy))
+          .ifPresent(message -> spreader.forwardBatch(forward.receivers(), message));
     }
   }
 
@@ -278,7 +279,11 @@ final class ChainFollower {
   }
 
   private void retryEarlyBatches() {
-    while (earlyBatches.takeBatch(verifier.getNextHeight()) instanceof EarlyBatches.Entry entry) {
+    while (true) {
+      EarlyBatches.Entry entry = earlyBatches.takeBatch(verifier.getNextHeight());
+      if (entry == null) {
+        return;
+      }
       try {
         handleBatch(entry.sender(), entry.delivery());
       } catch (VerificationException | DecodeException exception) {
@@ -348,14 +353,14 @@ final class ChainFollower {
 
   /**
    * Nothing has verified a copy of a held batch, so it is compared with the chain and sent with the
-   * chain's certificate. Returns null if the chain has no certificate at its height.
+   * chain's certificate. The result is empty if the chain has no certificate at its height.
    */
-  private @Nullable CertifiedBatch decodeHeldCopy(BatchDelivery delivery) {
+  private Optional<CertifiedBatch> decodeHeldCopy(BatchDelivery delivery) {
     Chain chain = chains.getChain(clusterId);
     ChainTip held =
         chain.holdsHeight(delivery.height()) ? chain.getLink(delivery.height()).getTip() : null;
     if (held == null || held.certificate() == null) {
-      return null;
+      return Optional.empty();
     }
     Batch copy = delivery.decodeBatch().batch();
     if (!copy.getHeaderHash().equals(held.headerHash())) {
@@ -363,6 +368,6 @@ final class ChainFollower {
           "batch of clusterId=%d height=%d has headerHash=%s, expected the certified %s"
               .formatted(clusterId, delivery.height(), copy.getHeaderHash(), held.headerHash()));
     }
-    return new CertifiedBatch(held.certificate(), copy);
+    return Optional.of(new CertifiedBatch(held.certificate(), copy));
   }
 }

@@ -327,16 +327,18 @@ final class ChainSubscriptions {
 
   private Map<PublicKey, Content> selectContents() {
     Map<PublicKey, Content> contents = new LinkedHashMap<>();
-    if (sender.findCandidate() instanceof PublicKey peer) {
-      contents.put(peer, Content.HEIGHTS);
+    PublicKey candidatePeer = sender.findCandidate();
+    if (candidatePeer != null) {
+      contents.put(candidatePeer, Content.HEIGHTS);
     }
-    if (sender.findPeer() instanceof PublicKey peer) {
-      contents.put(
-          peer,
-          content != Content.STANDBY || backup.hasSpareCapacity(peer) ? content : Content.HEIGHTS);
+    PublicKey senderPeer = sender.findPeer();
+    if (senderPeer != null) {
+      boolean mayPush = content != Content.STANDBY || backup.hasSpareCapacity(senderPeer);
+      contents.put(senderPeer, mayPush ? content : Content.HEIGHTS);
     }
-    if (backup.findPeer() instanceof PublicKey peer) {
-      contents.put(peer, Content.BATCHES);
+    PublicKey backupPeer = backup.findPeer();
+    if (backupPeer != null) {
+      contents.put(backupPeer, Content.BATCHES);
     }
     return contents;
   }
