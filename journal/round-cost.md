@@ -48,7 +48,7 @@ Stripes would cost n² messages and need every peer, or erasure codes. A withhol
 | A blocked stream restarts after two measured timeouts. | The queue that had caused the gap had also inflated the estimate: 5.3 s to recover. With 750 ms, five seeds took 2.3 to 3.7 s. |
 | Batches without certificates only in order, and not spread. | A backup in a third region then stalled on a reordering link, probably for that reason: 2.7 s against 1.5. They now wait for their parent, and a relay spreads as it appends. |
 
-Two older defects appeared. A relay's pin expired while the network was idle. And a restarted relay took a backlog for current, because it had just fetched the own batch that the backlog imports.
+Three older defects appeared. A gap on a full link waited 3 s for the transport although a third region had the batches, and that region's own chain waited too; six seeds of `ComplaintTest`'s throttle now stay under 820 ms. A relay's pin expired while the network was idle. And a restarted relay took a backlog for current, because it had just fetched the own batch that the backlog imports.
 
 ## Not built
 

@@ -374,20 +374,18 @@ final class GapRepairer {
       // Its own cluster has the batches, and gets two attempts.
       return 2 * policy.leaseNanos();
     }
+    boolean retransmitting =
+        subscriptions.getStreamState() == StreamState.QUEUED && verifier.countMissingBatches() > 0;
+    if (rank == 0 && (isBypass(source) || isOnlyRoute(source))) {
+      // A header that imports the batches delays its region, whatever the state of their own route.
+      return policy.getRemoteJitterNanos() + PARITY_NANOS;
+    }
     long turnNanos =
         2L
             * (1 + rank)
             * (roundTrips.getEstimator(source).getTimeoutNanos() + policy.jitterNanos());
-    if (subscriptions.getStreamState() == StreamState.QUEUED
-        && verifier.countMissingBatches() > 0) {
-      // The answer would displace the retransmissions, and the stream would then be sent twice.
-      return Math.max(turnNanos, policy.getRouteSetupNanos());
-    }
-    // A cut that covers the batches delays every region, whatever the state of the chain's own
-    // route.
-    return rank == 0 && (isBypass(source) || isOnlyRoute(source))
-        ? policy.getRemoteJitterNanos() + PARITY_NANOS
-        : turnNanos;
+    // The answer would displace the retransmissions, and the stream would then be sent twice.
+    return retransmitting ? Math.max(turnNanos, policy.getRouteSetupNanos()) : turnNanos;
   }
 
   /**
