@@ -24,6 +24,9 @@ final class SummaryFilter {
   /** Banks whose IDs are congruent modulo this count are included or omitted together. */
   static final int BANK_SLOT_COUNT = 1 << 16;
 
+  /** Keys are hashed before their words are accessed, so that the cache misses overlap. */
+  private static final int GROUP_SIZE = 128;
+
   final PositionRange span;
 
   /** The {@link IndexCatalog#getGeneration} of the ledger whose keys it has. */
@@ -67,15 +70,19 @@ final class SummaryFilter {
 
   /** Adds all keys of {@code range}, which are the first {@code rowCount} of {@code rows}. */
   void addRange(PositionRange range, long[] rows, int rowCount, boolean[] isBankQueried) {
+    long[] keyHashes = new long[GROUP_SIZE];
+    int hashCount = 0;
     for (int row = 0; row < rowCount; row++) {
       int bankSlot = getBankSlot(rows, row * IdRows.WORD_COUNT);
-      if (!isBankQueried[bankSlot]) {
+      if (isBankQueried[bankSlot]) {
+        keyHashes[hashCount++] = IdRows.computeKeyHash(hashSeed, rows, row * IdRows.WORD_COUNT);
+      } else {
         isBankOmitted[bankSlot] = true;
-        continue;
       }
-      long keyHash = IdRows.computeKeyHash(hashSeed, rows, row * IdRows.WORD_COUNT);
-      int word = selectWord(keyHash);
-      words.put(word, words.get(word) | selectBits(keyHash));
+      if (hashCount == GROUP_SIZE || row == rowCount - 1) {
+        setBits(keyHashes, hashCount);
+        hashCount = 0;
+      }
     }
     RangeSet covered = coveredPositions.copy();
     covered.add(range);
@@ -90,15 +97,29 @@ final class SummaryFilter {
   /** Returns the indexes of those of the {@link IdRows} that the covered positions may have. */
   int[] listCandidates(long[] keys) {
     int[] indexes = new int[keys.length / IdRows.WORD_COUNT];
-    int candidateCount = 0;
+    long[] missingBits = new long[indexes.length];
     for (int index = 0; index < indexes.length; index++) {
       long keyHash = IdRows.computeKeyHash(hashSeed, keys, index * IdRows.WORD_COUNT);
-      if ((selectBits(keyHash) & ~words.get(selectWord(keyHash))) == 0
-          || isBankOmitted[getBankSlot(keys, index * IdRows.WORD_COUNT)]) {
+      indexes[index] = selectWord(keyHash);
+      missingBits[index] = selectBits(keyHash);
+    }
+    for (int index = 0; index < indexes.length; index++) {
+      missingBits[index] &= ~words.get(indexes[index]);
+    }
+    int candidateCount = 0;
+    for (int index = 0; index < indexes.length; index++) {
+      if (missingBits[index] == 0 || isBankOmitted[getBankSlot(keys, index * IdRows.WORD_COUNT)]) {
         indexes[candidateCount++] = index;
       }
     }
     return Arrays.copyOf(indexes, candidateCount);
+  }
+
+  private void setBits(long[] keyHashes, int count) {
+    for (int index = 0; index < count; index++) {
+      int word = selectWord(keyHashes[index]);
+      words.put(word, words.get(word) | selectBits(keyHashes[index]));
+    }
   }
 
   private int selectWord(long keyHash) {
