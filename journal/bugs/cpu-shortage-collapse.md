@@ -16,7 +16,7 @@
 ## Fix
 
 The compilers run at nice 0, and background threads at 3 instead of 12. The optimizing compiler gets a method after 16,384 calls.
-[Timeouts grow with the event loop's lag](../../docs/timers.md#shortage-of-cpu), and a replica that lags by 100 ms uses TCP.
+[Timeouts grow with the event loop's lag](../../docs/timers.md#the-timeout-of-a-role), and a replica that lags by 100 ms uses TCP.
 A lagging leader also waits up to 375 ms between batches. Without that, back-to-back batches took all spare CPU: a restarted voter needed 24 s to vote, and the next faults then exceeded f.
 
 These are single runs of the workload's first 12 or 25 s on 3 cores. The machine's other cores were busy, which slows these too; 0.1.0 missed the limit of 10 s there as well.

@@ -62,6 +62,10 @@ final class RequestTracker {
   private final Consumer<SentRequest> finishListener = this::onRequestFinished;
   private final RequestWindow window;
   private Runnable capacityListener = () -> {};
+
+  /** The weight of the requests that have not expired. */
+  private int sendableWeight;
+
   private long backlogLingerNanos;
   private long batchIntervalNanos;
 
@@ -93,8 +97,14 @@ final class RequestTracker {
     capacityListener = listener;
   }
 
+  /** The size of other banks' requests does not delay a bank with few transfers. */
+  boolean hasCapacityForSmallRequest(int transferCount) {
+    return RequestWindow.computeWeight(transferCount) == 1
+        && window.hasCapacity(requests.size() - expiredRequests.size());
+  }
+
   boolean hasCapacity() {
-    return window.hasCapacity(countSendableRequests());
+    return window.hasCapacity(sendableWeight);
   }
 
   /**
@@ -163,6 +173,7 @@ final class RequestTracker {
         new SentRequest(
             scheduler, statistics, follower, finishListener, session, request, submissions);
     requests.add(pending);
+    sendableWeight += pending.getWeight();
     sentIds
         .recordSending(submissions, pending.getExpiryMillis(), session.getClusterId())
         .whenComplete(
@@ -205,7 +216,7 @@ final class RequestTracker {
 
   /** One scan per tick replaces two timers per request. */
   void onTick() {
-    window.resizeIfDue(scheduler.getMonotonicNanos(), countSendableRequests());
+    window.resizeIfDue(scheduler.getMonotonicNanos(), sendableWeight);
     ClusterSession home = router.findHomeSession();
     backlogLingerNanos = 0;
     batchIntervalNanos =
@@ -240,7 +251,7 @@ final class RequestTracker {
         replaceRequest(request, session);
       } else if (isExpired) {
         expired.add(request);
-        expiredRequests.add(request);
+        sendableWeight -= expiredRequests.add(request) ? request.getWeight() : 0;
         request.releaseBankWindow();
       } else {
 
@@ -292,18 +303,14 @@ final class RequestTracker {
     }
   }
 
-  private int countSendableRequests() {
-    return requests.size() - expiredRequests.size();
-  }
-
   private void onRequestFinished(SentRequest request) {
     requests.remove(request);
     newestFinishedNanos = Math.max(newestFinishedNanos, request.getSignedNanos());
-    expiredRequests.remove(request);
+    sendableWeight -= expiredRequests.remove(request) ? 0 : request.getWeight();
     long latencyNanos = scheduler.getMonotonicNanos() - request.getSignedNanos();
     // A longer time is that of an outage, and not of a queue.
     if (latencyNanos < TimeUnit.MILLISECONDS.toNanos(lifetimeMillis)) {
-      window.recordOutcome(latencyNanos);
+      window.recordOutcome(latencyNanos, request.getWeight());
     }
     capacityListener.run();
   }

@@ -10,12 +10,17 @@ import java.util.concurrent.TimeUnit;
  * outcomes times the latency to return to (Little's law). Otherwise it grows, up to twice the
  * requests that are open: a sudden overload stalls the cluster before any latency reports it. A
  * stall yields no outcome, and so does not change the window.
+ *
+ * <p>A large request counts as several, by its {@link #computeWeight weight}.
  */
 final class RequestWindow {
   static final int MIN_REQUEST_COUNT = 256;
 
   /** The window that is allowed without evidence that the cluster can carry it. */
   private static final int INITIAL_REQUEST_COUNT = 4_096;
+
+  /** This many transfers cost the replicas about as much as one request's signature. */
+  private static final int TRANSFERS_PER_WEIGHT = 32;
 
   private static final int MAX_UNUSED_FACTOR = 2;
   private static final double GROWTH_FACTOR = 1.25;
@@ -35,13 +40,17 @@ final class RequestWindow {
     periodStartNanos = nowNanos;
   }
 
+  static int computeWeight(int transferCount) {
+    return 1 + transferCount / TRANSFERS_PER_WEIGHT;
+  }
+
   boolean hasCapacity(int openRequestCount) {
     return openRequestCount < maxRequestCount;
   }
 
-  void recordOutcome(long latencyNanos) {
-    latencySumNanos += latencyNanos;
-    outcomeCount++;
+  void recordOutcome(long latencyNanos, int weight) {
+    latencySumNanos += weight * latencyNanos;
+    outcomeCount += weight;
   }
 
   /** Resizes the window if a period with outcomes has ended. */

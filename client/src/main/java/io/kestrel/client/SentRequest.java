@@ -95,6 +95,10 @@ final class SentRequest {
     return session;
   }
 
+  int getWeight() {
+    return RequestWindow.computeWeight(request.getTransferCount());
+  }
+
   long getSignedNanos() {
     return signedNanos;
   }

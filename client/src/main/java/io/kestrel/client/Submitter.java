@@ -215,6 +215,9 @@ final class Submitter {
   private void flushBank(BankQueue bank) {
     readyBanks.add(bank);
     sendReadyBanks();
+    if (tracker.hasCapacityForSmallRequest(bank.getSize()) && readyBanks.remove(bank)) {
+      sendNextRequest(bank);
+    }
     if (bank.getSize() > 0) {
       sentIds.recordWaiting(bank.listAddedSubmissions());
     }

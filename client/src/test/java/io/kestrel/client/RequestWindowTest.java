@@ -45,7 +45,7 @@ class RequestWindowTest {
     for (int tick = 0; tick < seconds * 10; tick++) {
       nowNanos += TimeUnit.MILLISECONDS.toNanos(100);
       for (int count = 0; count < ratePerSecond / 10; count++) {
-        window.recordOutcome(TimeUnit.MILLISECONDS.toNanos(latencyMillis));
+        window.recordOutcome(TimeUnit.MILLISECONDS.toNanos(latencyMillis), 1);
       }
       window.resizeIfDue(nowNanos, (int) (ratePerSecond * latencyMillis / 1_000));
     }

@@ -175,6 +175,21 @@ class SubmissionTest extends ScriptedTestBase {
   }
 
   @Test
+  void keepsLargeRequestsUnsentOnceTheirWeightFillsTheWindow() {
+    getHome().getVoters().forEach(voter -> voter.markBanksStartedMigrated());
+    RegionConnection connection = openConnection(createBuilder());
+    BankClient bank = openActiveBank(connection);
+    getHome().getVoters().forEach(voter -> voter.hang());
+
+    for (int index = 0; index < 250_000; index++) {
+      assertThat(bank.submit(createTransfer(1)).isDone()).isFalse();
+    }
+    scheduler.advance(Duration.ofMillis(50));
+
+    assertThat(connection.getStatistics().transferCount()).isBetween(120_000L, 170_000L);
+  }
+
+  @Test
   void refusesTransfersAboveTheOutstandingLimit() {
     ClientSettings settings = ClientSettings.DEFAULT.withMaxOutstandingTransfers(1);
     BankClient bank = openBank(createBuilder().settings(settings));

@@ -10,7 +10,6 @@ import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.ReplicaLog;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.pool.LeaderLocator;
-import io.kestrel.core.runtime.Environment;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.batch.CutId;
@@ -65,7 +64,6 @@ public final class AcceptanceVoter implements ChainListener {
   private final PeerDirectory directory;
   private final Roles roles;
   private final boolean requestsVotes;
-  private final Environment environment;
 
   private @Nullable PendingRequest pendingRequest;
 
@@ -94,8 +92,7 @@ public final class AcceptanceVoter implements ChainListener {
       ReplicaLog log,
       PeerDirectory directory,
       Roles roles,
-      boolean requestsVotes,
-      Environment environment) {
+      boolean requestsVotes) {
     this.requestsVotes = requestsVotes;
     this.signing = signing;
     this.gate = gate;
@@ -105,7 +102,6 @@ public final class AcceptanceVoter implements ChainListener {
     this.log = log;
     this.directory = directory;
     this.roles = roles;
-    this.environment = environment;
   }
 
   public void onMessage(PublicKey sender, byte[] bytes) {

@@ -278,8 +278,7 @@ final class Ordering {
             exchange::listUncongestedSubscribers,
             agreement::getLastSyncNanos,
             agreement::isBehindLeader),
-        settings.acceptanceVotes(),
-        environment);
+        settings.acceptanceVotes());
   }
 
   private AgreementEngine createEngine(AgreementHost host) {

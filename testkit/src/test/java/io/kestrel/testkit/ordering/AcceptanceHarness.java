@@ -97,8 +97,7 @@ final class AcceptanceHarness {
             replica.log,
             directory,
             roles,
-            /* requestsVotes= */ false,
-            environment);
+            /* requestsVotes= */ false);
     List.of(gate, collector, voter).forEach(chains::addListener);
     gate.start();
     gate.setRestartNonce(OWN_NONCE);
