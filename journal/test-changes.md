@@ -127,3 +127,19 @@ A second model-run review read these later changes. It judged the first two **we
 
 Both weakened tests were then restored. `ThinLinkTest` has the simulator's ranges again, since `IndexView` now updates its runs incrementally. Seed 5 of `FailoverDeadlineTest` passes after [a fix](fast-failover.md).
 `ExchangeSimulationTest.replacingEveryFollowerInterruptsNoStream` allows one batch interval of 10 ms. It failed by 6 ms once the default became 20 ms, and now sets 10 ms itself. Seed and limit are unchanged. Not checked by a second reader.
+
+A third model-run review read the modified and deleted test lines from 459bd68c to ec3086a3. It had written none of them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `RefusalTest` | The throttled bank now starts migrated, which skips the history check. | **Weakened:** an older bank passed this test before. [That regression](bugs/history-check-blocks-queue.md) has an expected failure. |
+| `CurrentReadTest`, latency | A read under load may take 400 ms instead of 20. Idle and remote cases are new. | **Weakened** by design: a read now waits for a batch. No deadline of the promises names it. |
+| `CurrentReadTest`, answers; `FreshnessTest` | A head must include a certified batch and other regions' receipts. Undrained statements are stale. | Stricter |
+| `ApiProgressTest` | Two cases on restarted voters went with the lease. The locked batch is checked once, not each millisecond. | **Weakened:** no case of this class asks a restarted voter. |
+| `UetrOnlyResendTest` | An ambiguous resend exits with 1, not 2. Its batch gets 200, not 400. | As strict for the commands. **Weakened** for the batch, which checks neither element's status, and for the cancelled UETR, whose message need only name the old ID. |
+| The gateway's `PaymentIdentityTest` | The cases of a UUID without hyphens moved to `UetrOnlyResendTest`, where an expected failure passes. | As strict; they now use a bank that 0.1.0 could have served. |
+| `IdleCoresTest`, `CoordinatorBundlingTest`, `CoreContentionTest`, `SubmissionTest` | The cases of the mode for idle cores are gone, or follow the batch interval. | Accepted; that mode was removed. |
+| `BackPressureDeadlineTest`, `AcceptanceVoteTest`, `BarrierOmissionTest`, `PeerMessageFuzzTest` | They enable acceptance votes directly. | As strict |
+| `FailoverDeadlineTest` | Seed 5 must pass again. | Stricter, but a longer batch interval only hid [its bug](fast-failover.md), which then had no test. |
+| `CpuShortageTest`, `HomeSearchTest`, `RetiredPeerTest`, the simulator's `PaymentIdentityTest` | An expected failure must pass. | Stricter |
+| `conformance.test.ts`, `RetiredGenesisClientTest`, `MigrationTest`, `MigratedBankTest`, `VotingRuleTest`, `GuideTest` | Concurrent payments, further assertions, or refactoring | As strict or stricter |

@@ -19,6 +19,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class PaymentIdentityTest extends PaymentScenario {
   PaymentIdentityTest() {
@@ -76,6 +77,20 @@ final class PaymentIdentityTest extends PaymentScenario {
     assertSaved(submitTransfer(createPayment(UETR, TX_ID)), OK);
     assertConflict(submitTransfer(createPayment(OTHER_UETR, TX_ID)));
     assertSaved(findOutcome(UETR), OK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A corrected resend records no entry, so it excludes no other UETR",
+      withExceptions = AssertionError.class)
+  void correctedUetrAndAnotherAreNotBothSaved() {
+    assertSaved(submitTransfer(createPayment(TX_ID, null)), OK);
+    assertConflict(submitTransfer(createPayment(OTHER_UETR, 11, "").withAlternateId(TX_ID)));
+
+    Outcome corrected = submitTransfer(createPayment(OTHER_UETR, TX_ID));
+    Outcome other = submitTransfer(createPayment(UETR, TX_ID));
+
+    assertThat(List.of(corrected, other)).hasAtLeastOneElementOfType(Outcome.Conflict.class);
   }
 
   @Test
