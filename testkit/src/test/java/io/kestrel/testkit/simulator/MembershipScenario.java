@@ -45,7 +45,7 @@ abstract class MembershipScenario {
   /** Set this system property to run the scenarios with another seed. */
   private static final long SEED = Long.getLong("kestrel.seed", 3);
 
-  private static final int CALLS_PER_SECOND = 20;
+  static final int CALLS_PER_SECOND = 20;
   private static final int HISTORY_ENTRY_COUNT = 1_500;
 
   final SyncInterceptor interceptor = new SyncInterceptor();

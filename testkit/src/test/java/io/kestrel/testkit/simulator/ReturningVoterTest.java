@@ -1,5 +1,6 @@
 package io.kestrel.testkit.simulator;
 
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Outcome;
@@ -136,8 +137,17 @@ class ReturningVoterTest extends MembershipScenario {
     createIndexGap(followers.get(0));
     createIndexGap(followers.get(1));
 
-    followers.getLast().kill();
+    // A request that is submitted after the kill may go to the killed voter, and is never admitted.
+    simulation.getBanks().stopTraffic();
+    runUntil("no open submission", () -> simulation.getBanks().getOpenSubmissionCount() == 0);
     var outcome = simulation.getBanks().submitNew(BANK_ID);
+    var leader = Objects.requireNonNull(simulation.findLeader(FRANKFURT)).getReplica();
+    while (leader.getStatus().queueDepths().getOrDefault("pool_requests", 0L) == 0) {
+      assertThat(outcome).isNotDone();
+      simulation.runFor(Duration.ofNanos(100_000));
+    }
+    followers.getLast().kill();
+    simulation.getBanks().startTraffic(CALLS_PER_SECOND);
     runUntil(
         "the leader is replaced",
         () -> followers.stream().anyMatch(voter -> voter.equals(simulation.findLeader(FRANKFURT))));
