@@ -113,6 +113,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Baseline](baseline.md)
 - [Making 38 replicas fast on one machine](shared-machine-speed.md)
 - [Capacity](capacity.md)
+- [The cost of a transfer in 0.4.0](cost-per-transfer.md)
 - [Back-pressure](back-pressure.md)
 - [Separate machines](separate-machines.md)
 - [The figures of release 0.1.0](figures-0.1.0.md)

@@ -92,3 +92,17 @@ Four replicas on 8 shared cores, offered 24,000/s while their leader was killed,
 
 **What liars can cost.** A verifier that attests to the sender alone keeps its share of the bundles, and every other voter verifies those after the timeout. With f such verifiers that is most bundles, so capacity falls to that
 of two workers per voter.
+
+## One way to check
+
+In 0.3.0 a request was checked redundantly on idle cores, by attestations of its proposal, or by attestations of its bundle. Only the second remains, with the voter's own check as its fallback. It has the fewest messages,
+only f + 1 voters look up the IDs, and a voter with a gap in its index needs it anyway. No voting rule changed. The two mutations of bundle attestations went with their rule.
+
+| change | reason |
+| --- | --- |
+| A cluster of 4 has one checker instead of two. | A third fewer checks, for one local message delay. |
+| A large request is forwarded unchecked too. | Its receiver made a further check of every transfer. |
+| If a batch marks a duplicate, the receiver looks up that key alone. | With 0.1% retries, 64% of full requests have one. The certificate stands for the signature. |
+| The wait for attestations grows with CPU pressure. | A checker that waits for a core would otherwise make every voter check. Not timed. |
+
+**The price.** The leader verifies every signature again. On the reference set-up, `capacity-single.toml` held 75,000/s before sharing, and 75,000 to 90,000/s with it. It was not run again, and 150,000/s is out of reach on 4 cores.

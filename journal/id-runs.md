@@ -46,8 +46,27 @@ Look-ups are elapsed time, averaged since the previous tenth of the run. Storing
 
 A run costs a look-up about 0.1 µs whatever its size, while its filters are in the page cache. The files took 27 bytes per ID.
 
-**The aim of 0.5 µs on a young ledger is missed:** a home ID costs about 1.1 µs, against 1.4 before. We had guessed 15 ns per run, for one overlapped cache miss. In the profile, loading the
-line is a third of a look-up, and the search for the partition a fifth. One private filter over all small runs would remove most tests; it is not built. The aim of 5 µs at 750 million holds on average, by extrapolation, against 31 µs before.
+**The aim of 0.5 µs on a young ledger was missed at first:** a home ID cost about 1.1 µs, against 1.4 before. We had guessed 15 ns per run, for one overlapped cache miss. In the profile, loading the
+line is a third of a look-up, and the search for the partition a fifth. One private filter over all small runs removes most tests; see below. The aim of 5 µs at 750 million holds on average, by extrapolation, against 31 µs before.
+
+## Summary filters
+
+A replica keeps one Bloom filter of 16 MiB for each of up to four spans of 2²⁴ positions. A key sets 4 bits of one word. Only the keys that pass it are tested against the runs of that span.
+It has the runs that this process wrote, and the banks for which it has made a look-up. Every other run or bank is tested as before, so a restart, or a voter's first turn as a checker, costs only time.
+
+**Why no recorded ID becomes new.** A range counts as covered only after each of its keys is added or its bank is marked as omitted, and a look-up reads the coverage first. A summary of an earlier generation of the index is not used.
+Its memory is reused only after the running look-ups have ended. Two mutations, of the coverage and of the omitted banks, are detected.
+
+`IdIndexBenchmark` to 20 million IDs, alternating, on a busy machine. Look-ups are the mean of the run, in ns. Building is sorting, merging and summarizing, per ID of any region.
+
+| variant | look-up of a new ID | building |
+| --- | --- | --- |
+| no summary | 1,130, 1,023, 1,060 | 333, 322, 324 |
+| hashing and access in one loop | 447, 435, 426 | 447, 448, 463 |
+| **hashing first, then a short loop of accesses** | 324, 321, 286 | 394, 364, 352 |
+
+With 24 ns for the append, a home ID costs 0.70 µs instead of 1.42, so the aim of 0.5 is still missed. Runs of 2²⁷ positions are never summarized, so an old ledger gains less.
+The first version added all regions' keys, which took 173 ns per transfer at replicas that made few look-ups. It also was on the heap, where each young collection copies it until its promotion.
 
 ## Certification
 

@@ -1,6 +1,5 @@
 package io.kestrel.testkit.simulator;
 
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Outcome;
@@ -11,6 +10,7 @@ import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.testkit.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
