@@ -49,6 +49,12 @@ public final class PackedEntries extends AbstractList<byte[]> implements RandomA
       entryCount++;
     }
 
+    public void appendEntries(PackedEntries entries) {
+      writer.writeRaw(
+          entries.buffer, entries.offsets[0], entries.offsets[entries.size()] - entries.offsets[0]);
+      entryCount += entries.size();
+    }
+
     public PackedEntries build() {
       return new PackedEntries(new ByteReader(writer.getBuffer(), 0, writer.getSize()), entryCount);
     }

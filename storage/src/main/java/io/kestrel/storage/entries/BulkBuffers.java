@@ -20,13 +20,21 @@ final class BulkBuffers {
   final ByteWriter packedEntries = new ByteWriter();
   private final List<MemoryBlock> blocks = new ArrayList<>();
   private byte[] readBuffer = new byte[0];
+  private byte[] decompressionBuffer = new byte[0];
 
   /** Returns a buffer of at least {@code length} bytes. */
   byte[] getReadBuffer(int length) {
-    if (readBuffer.length < length) {
-      readBuffer = new byte[length + length / 4];
-    }
+    readBuffer = growBuffer(readBuffer, length);
     return readBuffer;
+  }
+
+  byte[] getDecompressionBuffer(int length) {
+    decompressionBuffer = growBuffer(decompressionBuffer, length);
+    return decompressionBuffer;
+  }
+
+  private static byte[] growBuffer(byte[] buffer, int length) {
+    return buffer.length < length ? new byte[length + length / 4] : buffer;
   }
 
   /** Decompresses {@code entries} into unhashed blocks of {@code layout}, by their start. */
@@ -35,7 +43,7 @@ final class BulkBuffers {
     NavigableMap<Long, MemoryBlock> blocksByStart = new TreeMap<>();
     MemoryBlock block = null;
     for (EntryBlock received : entries.getBlocks()) {
-      PackedEntries packed = received.readEntries(this::getReadBuffer);
+      PackedEntries packed = received.readEntries(this::getDecompressionBuffer);
       for (int index = 0, count; index < packed.size(); index += count) {
         if (block == null || block.isFull()) {
           block = getBlock(blocksByStart.size(), layout, block == null ? start : block.getEnd());
@@ -60,6 +68,8 @@ final class BulkBuffers {
   private MemoryBlock getBlock(int blockIndex, SegmentLayout layout, long start) {
     if (blockIndex == 0) {
       blocks.removeIf(MemoryBlock::isOversized);
+      // Releases the earlier messages.
+      blocks.forEach(block -> block.reset(start));
     }
     if (blockIndex < blocks.size()) {
       return blocks.get(blockIndex).reset(start);

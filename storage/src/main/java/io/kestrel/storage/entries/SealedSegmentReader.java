@@ -1,6 +1,7 @@
 package io.kestrel.storage.entries;
 
 import io.kestrel.core.store.ArchiveStore;
+import io.kestrel.core.store.EntryBlock;
 import io.kestrel.core.store.PackedEntries;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.VerificationException;
@@ -30,7 +31,11 @@ import org.jspecify.annotations.Nullable;
  * VerificationException}; the source's own exceptions pass through. Thread-safe if the source is.
  */
 public final class SealedSegmentReader implements ArchiveStore.Segment {
-  private static final int MAX_READ_BYTES = 1 << 20;
+  /** Covers a block's headers and nodes. */
+  private static final int FRAME_MARGIN_BYTES = 1024;
+
+  /** A longer frame is not compressed. */
+  private static final int MAX_READ_BYTES = EntryBlock.MAX_DECOMPRESSED_BYTES + FRAME_MARGIN_BYTES;
 
   private final ByteRangeSource source;
   private final SegmentLayout layout;
@@ -134,8 +139,8 @@ public final class SealedSegmentReader implements ArchiveStore.Segment {
     }
     SegmentIndex index = SegmentIndex.decode(frames.getFirst(), layout, segment.start());
     ByteReader trailer = frames.getLast();
-    // The margin per entry covers its length, and the block's header and nodes.
-    long maxFrameBytes = (ProvenRange.MAX_ENTRY_BYTES + 1024L) << layout.blockLevel();
+    long maxFrameBytes =
+        ((long) ProvenRange.MAX_ENTRY_BYTES + FRAME_MARGIN_BYTES) << layout.blockLevel();
     if (!index.hasFullBlocks(maxFrameBytes)
         || index.getBlocksEndOffset() != indexOffset
         || !Arrays.equals(
@@ -165,18 +170,16 @@ public final class SealedSegmentReader implements ArchiveStore.Segment {
   private Deque<StoredBlock> readBlocks(long position, long end, long maxBytes) {
     SegmentIndex.BlockLocation span =
         index.findBlocks(position, end, Math.min(maxBytes, MAX_READ_BYTES));
-    // A longer span is one block, whose checksum is verified before its memory is allocated.
-    byte[] bytes =
-        span.length() > MAX_READ_BYTES ? null : source.read(span.fileOffset(), span.length());
+    if (span.length() > MAX_READ_BYTES) {
+      verifyLongBlock(span, position >>> layout.blockLevel());
+    }
+    byte[] bytes = source.read(span.fileOffset(), span.length());
     Deque<StoredBlock> blocks = new ArrayDeque<>();
     long blockEnd = layout.getBlockEnd(position);
     for (int offset = 0; offset < span.length(); blockEnd = layout.getBlockEnd(blockEnd)) {
       SegmentIndex.BlockLocation location = index.findBlocks(blockEnd - 1, blockEnd, 0);
       int bodyBytes = location.length() - Frames.HEADER_BYTES;
-      ByteReader frame =
-          bytes == null
-              ? Frames.read(source, location.fileOffset(), bodyBytes, location.fileOffset())
-              : Frames.decode(bytes, offset, location.fileOffset());
+      ByteReader frame = Frames.decode(bytes, offset, location.fileOffset());
       if (frame == null || frame.getRemaining() != bodyBytes) {
         throw createFailure(
             segment, "the block at offset=%d is damaged".formatted(location.fileOffset()));
@@ -193,6 +196,31 @@ public final class SealedSegmentReader implements ArchiveStore.Segment {
       offset += location.length();
     }
     return blocks;
+  }
+
+  /** Hashes one entry at a time, so that only a block that really is this long gets its memory. */
+  private void verifyLongBlock(SegmentIndex.BlockLocation location, long blockIndex) {
+    int entryCount = 1 << layout.blockLevel();
+    int headerBytes =
+        EntryBlock.writePlainHeader(new ByteWriter(), blockIndex * entryCount, entryCount)
+            .getSize();
+    long offset = location.fileOffset() + Frames.HEADER_BYTES + headerBytes;
+    MerkleFrontier subtree = new MerkleFrontier();
+    while (subtree.getSize() < entryCount) {
+      ByteReader prefix = new ByteReader(source.read(offset, Long.BYTES));
+      long length = convertDecodeException(segment, prefix::readVarLong);
+      if (length < 0 || length > ProvenRange.MAX_ENTRY_BYTES) {
+        break;
+      }
+      subtree.append(source.read(offset + prefix.getOffset(), (int) length));
+      offset += prefix.getOffset() + length;
+    }
+    if (!subtree.getRoot().equals(index.getNode(layout.blockLevel(), blockIndex))
+        || location.fileOffset() + location.length() - offset > FRAME_MARGIN_BYTES) {
+      throw createFailure(
+          segment,
+          "the block at offset=%d differs from its Merkle nodes".formatted(location.fileOffset()));
+    }
   }
 
   private StoredBlock verifyEntries(StoredBlock block) {

@@ -180,6 +180,13 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
         break;
       }
       for (StoredBlock block : blocks) {
+        EntryBlock content = block.getContent();
+        if (position == block.getStart()
+            && block.getEnd() <= end
+            && content.getPlainBytes() <= maxBytes - buffers.packedEntries.getSize()) {
+          entries.appendEntries(content.readEntries(buffers::getDecompressionBuffer));
+          position = block.getEnd();
+        }
         long blockEnd = Math.min(end, block.getEnd());
         while (position < blockEnd && buffers.packedEntries.getSize() < maxBytes) {
           block.visitEntry(position++, entries);

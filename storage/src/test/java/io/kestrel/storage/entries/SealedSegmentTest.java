@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.kestrel.core.store.EntryBlock;
 import io.kestrel.core.store.EntryBlocks;
+import io.kestrel.core.store.PackedEntries;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.ByteReader;
@@ -122,6 +123,44 @@ class SealedSegmentTest {
                     ByteRangeSource.wrap(large.toByteArray()), LAYOUT, 0, largeRoot)
                 .readEntries(new PositionRange(4, 8), Integer.MAX_VALUE))
         .containsExactlyElementsOf(entries);
+  }
+
+  @Test
+  void allocatesNoLongBlockBeforeItsEntriesAreVerified() {
+    ByteWriter file = new ByteWriter();
+    SegmentIndex index = new SegmentIndex(LAYOUT, RANGE.start());
+    MerkleFrontier frontier = new MerkleFrontier();
+    for (long start = RANGE.start(); start < RANGE.end(); start += 4) {
+      byte[] nodes =
+          StoredBlock.computeNodes(
+              LAYOUT,
+              PackedEntries.copyOf(createEntries(new PositionRange(start, start + 4))),
+              frontier);
+      EntryBlock forged = EntryBlock.copyOf(start, Collections.nCopies(4, new byte[1 << 19]));
+      file.writeRaw(Frames.encode(file.getSize(), new StoredBlock(forged, nodes)).toByteArray());
+      index.addBlock(start + 4, file.getSize(), nodes);
+    }
+    file.writeRaw(Frames.encode(file.getSize(), index).toByteArray());
+    file.writeRaw(
+        Frames.encode(file.getSize(), new SegmentTrailer(index.getBlocksEndOffset()))
+            .toByteArray());
+    ByteRangeSource content = ByteRangeSource.wrap(file.toByteArray());
+    ByteRangeSource source =
+        new ByteRangeSource() {
+          @Override
+          public long getSize() {
+            return content.getSize();
+          }
+
+          @Override
+          public byte[] read(long offset, int length) {
+            assertThat(length).isLessThan(1 << 20);
+            return content.read(offset, length);
+          }
+        };
+
+    assertThatThrownBy(SealedSegmentReader.open(source, LAYOUT, 3, root)::verifyBlocks)
+        .isInstanceOf(VerificationException.class);
   }
 
   @Test
