@@ -26,7 +26,7 @@ public final class EntryTask<T> {
   private static final ScopedValue<EntryTask<?>> CURRENT = ScopedValue.newInstance();
 
   /** From half of this on, only the requested entries are fetched. */
-  private static final int MAX_PAGES_BYTES = 16 << 20;
+  private static final int MAX_PAGES_BYTES = 8 << 20;
 
   /** A block of the archive. Links often lead to another entry of the same block. */
   private static final int PAGE_ENTRY_COUNT = 128;

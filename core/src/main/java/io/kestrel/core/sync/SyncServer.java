@@ -94,7 +94,7 @@ final class SyncServer {
     this.archiveSync = archiveSync;
     this.archiveResponses =
         new ResponseQueue(
-            environment, Workers.Pool.ARCHIVE_READS, bytesPerSecond, MAX_PENDING_COUNT);
+            environment, Workers.Pool.ARCHIVE_READS, bytesPerSecond, MAX_PENDING_COUNT / 2);
     this.directory = directory;
     this.memberResponses = new ResponseQueue(environment, bytesPerSecond, MAX_PENDING_COUNT);
     this.blockResponses =
