@@ -62,6 +62,12 @@ Four voters, a joiner and the clients shared three virtual EPYC cores of a busy 
 | until it is complete | 29.6 and 31.0 s |
 | transfers | 299,729 of 299,729 saved, p99 395 ms, no violation |
 
+That history has no final ID run. So a second run used a build of `67b97544` whose final runs have 2²¹ entries: two regions of four voters, 5.5 million entries, 500,000 retained, and 500 transfers/s.
+We deleted Frankfurt's archive of 393 MB under load. Its voters noticed within a second, and had refilled it from Lagos after 86 s. Meanwhile a replacement completed in 11.7 s with 94 MB, against 651 MB without an archive.
+All 65,090 submissions were saved and all 1,300 reads answered.
+
+The scenario `archive` has passed 350 seeds, at about 7 CPU-seconds each. The goal was 20,000.
+
 ## What went wrong
 
 - **A dropped run came back.** Its inputs stay for a minute after a merge. Once the merged run had lost its blocks, they were merged again, and dropped again. A test noticed that a retry succeeded while the only archive was down.
@@ -77,5 +83,6 @@ Four voters, a joiner and the clients shared three virtual EPYC cores of a busy 
 - A new ID matches each archived run's filter once in 2,500 times. By calculation, after a year 0.6% of new IDs wait for the archive, which is 90 look-ups a second at 15,000 transfers/s.
   At an assumed 60 ms each, one bank gets 66 a second and a voter 266. A second, larger filter on the disk would remove nearly all of them.
 - A past balance follows up to 128 links in sequence, which is seconds on a remote bucket.
+- An upload that takes over 2 s per object makes the next voter upload too.
 - Nothing deletes the objects of abandoned uploads or of liars.
 - The scrub does not run faster before a retirement, so unknown damage can outlive the last other copy.
