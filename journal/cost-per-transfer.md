@@ -31,6 +31,7 @@ at 274 and 533 transfers per signature. Each ran once. The figures are ns per *o
 | The entries of the last six cuts stay in memory, and every evicted block is reused. 12 MiB are 80 ms at 600,000/s, after which a receipt needs a disk read and hashing. With 64 spare blocks, a cut above 8,192 entries allocated new ones. | The collector's row, together with the previous change. |
 | The balance index waits while the ledger grows by 100,000 entries/s, or less under CPU pressure, until a read needs it. | Its whole row. The work is postponed, not saved, and it resumes at a lag of 2²⁸ entries, which is 7.5 minutes at 600,000/s. |
 | A backlog makes batches of up to 2.5 MiB. With 1 MiB, Frankfurt's share of 600,000/s needed agreements under 43 ms. | Calculated, not timed. |
+| Each replica delays the building of an ID run by its own share of the next range, 4 s at most. A run takes about 0.1 s of CPU, and 38 replicas on one machine began it in the same cut. | Calculated, not timed. |
 
 ## Not built
 

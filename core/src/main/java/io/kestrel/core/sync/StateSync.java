@@ -172,7 +172,12 @@ public final class StateSync implements ExecutionListener {
     client = new SyncClient(environment);
     idResolver = new IdResolver(indexer, ledger, directory, client, environment);
     runMaintenance =
-        new RunMaintenance(storage.idIndex(), ledger, archive::getNewestLedgerSize, environment);
+        new RunMaintenance(
+            storage.idIndex(),
+            ledger,
+            archive::getNewestLedgerSize,
+            directory.getIdentityKey(),
+            environment);
     runCertifier = new RunCertifier(storage.idIndex(), offerSigner, client, scheduler);
     ProofImporter importer = new ProofImporter(signing, storage.proofs(), environment.workers());
     additionCollector =

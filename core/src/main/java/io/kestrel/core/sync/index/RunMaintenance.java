@@ -7,6 +7,7 @@ import io.kestrel.core.store.PositionRange;
 import io.kestrel.ledger.CertifiedRuns;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.command.IdRun;
+import io.kestrel.protocol.crypto.PublicKey;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,7 @@ public final class RunMaintenance {
   private final Ledger ledger;
   private final LongSupplier snapshotSize;
   private final Environment environment;
+  private final StaggeredStart staggeredStart;
   private final Map<IdRun, Long> expiryNanosByRun = new HashMap<>();
   private IdStore.Backlog backlog = IdStore.Backlog.NONE;
   private boolean isRunning;
@@ -47,7 +49,12 @@ public final class RunMaintenance {
    *     that end above it, so those are not merged.
    */
   public RunMaintenance(
-      IdStore store, Ledger ledger, LongSupplier snapshotSize, Environment environment) {
+      IdStore store,
+      Ledger ledger,
+      LongSupplier snapshotSize,
+      PublicKey identityKey,
+      Environment environment) {
+    staggeredStart = new StaggeredStart(store.getRangeEntryCount(), identityKey.hashCode());
     this.store = store;
     this.ledger = ledger;
     this.snapshotSize = snapshotSize;
@@ -78,6 +85,12 @@ public final class RunMaintenance {
             snapshotSize.getAsLong(),
             ledger.getSize() - (long) MAX_UNMERGED_RANGE_COUNT * store.getRangeEntryCount());
     if (refutedRuns.isEmpty() && !store.isMaintenanceDue(mergeLimit, retainedRuns)) {
+      return;
+    }
+    if (refutedRuns.isEmpty()
+        && backlog == IdStore.Backlog.NONE
+        && !staggeredStart.tryStart(
+            ledger.getSize(), environment.scheduler().getMonotonicNanos())) {
       return;
     }
     for (IdRun run : refutedRuns) {
