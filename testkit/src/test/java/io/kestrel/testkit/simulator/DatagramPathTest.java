@@ -96,6 +96,24 @@ class DatagramPathTest {
         .isLessThan(maxCopyCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.001, 800, 2.4", "0.001, 24000, 1.2", "0.01, 24000, 1.4"})
+  void repairsLossBetweenInfrequentBatchesWithLittleParity(
+      double lossRate, int messageBytes, double maxCopyCount) {
+    connect(new PacketConditions(lossRate, 1, 0, false));
+
+    for (int index = 0; index < 2_000; index++) {
+      sendMessage(messageBytes);
+      runFor(100);
+    }
+    runFor(1_000);
+
+    assertThat(sentNanosByMessage).isEmpty();
+    assertThat(getPercentileMillis(0.99)).isLessThanOrEqualTo(3);
+    assertThat((double) getOfferedBytes() / receivedSizes.size() / messageBytes)
+        .isLessThan(maxCopyCount);
+  }
+
   @Test
   void smallMessageOvertakesPayload() {
     connect(PacketConditions.REFERENCE);
