@@ -66,7 +66,8 @@ public final class EntryReplayer {
   /** Writes all that {@link #resumeReplay} needs. Not valid inside a request. */
   public void encodeState(ByteWriter writer) {
     LedgerSnapshot snapshot = ledger.captureSnapshot();
-    writer.write(snapshot).writeLong(networkTimeMillis).writeInt(timestampByClusterId.size());
+    ledger.encodeReplayContext(writer.write(snapshot));
+    writer.writeLong(networkTimeMillis).writeInt(timestampByClusterId.size());
     ledger.releaseSnapshot(snapshot);
     timestampByClusterId.forEach(
         (clusterId, millis) -> writer.writeInt(clusterId).writeLong(millis));
@@ -82,6 +83,7 @@ public final class EntryReplayer {
 
   private void restoreState(ByteReader reader) {
     ledger.restore(LedgerSnapshot.decode(reader));
+    ledger.restoreReplayContext(reader);
     networkTimeMillis = reader.readLong();
     for (int count = reader.readInt(); count > 0; count--) {
       timestampByClusterId.put(reader.readInt(), reader.readLong());

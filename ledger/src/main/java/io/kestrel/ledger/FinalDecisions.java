@@ -31,6 +31,16 @@ final class FinalDecisions {
     }
   }
 
+  List<Decision> listDecisions() {
+    return List.copyOf(decisions);
+  }
+
+  /** Takes the decisions of a ledger that executed every entry. */
+  void restoreDecisions(List<Decision> recorded) {
+    decisions.addAll(recorded);
+    hasSkippedActivation = false;
+  }
+
   void onRestored(Governance governance) {
     hasSkippedActivation =
         genesisRulesVersion == Rules.V1 && governance.getRulesVersion() > Rules.V1;
@@ -38,7 +48,7 @@ final class FinalDecisions {
 
   /**
    * Returns whether {@code next} is one of the decisions, and the operators still ask for its
-   * voters. A ledger that has jumped over the activation can check only the voters.
+   * voters. A ledger that was restored after the activation can check only the voters.
    */
   boolean mayContain(ClusterState cluster, Configuration next) {
     if (next.clusterId() != cluster.getClusterId()

@@ -7,6 +7,8 @@ import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.batch.Payload;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
@@ -312,6 +314,17 @@ public final class Ledger {
     finalDecisions = new FinalDecisions(genesis.getRulesVersion());
     lastCommandOrigin = null;
     membershipVersion++;
+  }
+
+  /** Writes what a replay needs beyond a snapshot, since it can stop inside a cut. */
+  void encodeReplayContext(ByteWriter writer) {
+    writer.writeOptional(lastCommandOrigin).writeList(finalDecisions.listDecisions());
+  }
+
+  /** Follows {@link #restore}. */
+  void restoreReplayContext(ByteReader reader) {
+    lastCommandOrigin = reader.readOptional(EntryOrigin::decode);
+    finalDecisions.restoreDecisions(reader.readList(reader.getRemaining(), Decision::decode));
   }
 
   public long getSize() {

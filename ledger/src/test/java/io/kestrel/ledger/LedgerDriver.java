@@ -10,6 +10,7 @@ import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.MergeFields;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegistryOperation;
@@ -54,6 +55,9 @@ import java.util.stream.Stream;
 
 /** Drives one ledger as the cut executor does, and keeps its entries. Keys derive from names. */
 final class LedgerDriver {
+  /** A second replay is saved and resumed after each of this many last entries. */
+  private static final int MAX_RESUME_COUNT = 32;
+
   static final SignatureScheme SCHEME = Ed25519.INSTANCE;
   static final Scope FRANKFURT = new Scope.RegionScope(0);
 
@@ -281,9 +285,18 @@ final class LedgerDriver {
   void assertReproducible() {
     byte[] expected = ledger.captureSnapshot().toBytes();
     EntryReplayer replayer = new EntryReplayer(genesis, SCHEME);
+    EntryReplayer resumed = new EntryReplayer(genesis, SCHEME);
     for (byte[] entry : entries) {
       assertThat(replayer.replayEntry(entry).toBytes()).isEqualTo(entry);
+      resumed.replayEntry(entry);
+      if (!resumed.isInsideRequest()
+          && entries.size() - resumed.getLedger().getSize() < MAX_RESUME_COUNT) {
+        Encodable state = resumed::encodeState;
+        resumed = EntryReplayer.resumeReplay(genesis, SCHEME, new ByteReader(state.toBytes()));
+      }
     }
+    assertThat(((Encodable) resumed::encodeState).toBytes())
+        .isEqualTo(((Encodable) replayer::encodeState).toBytes());
     assertThat(replayer.getLedger().captureSnapshot().toBytes()).isEqualTo(expected);
     assertThat(ByteReader.decode(expected, LedgerSnapshot::decode).toBytes()).isEqualTo(expected);
   }
