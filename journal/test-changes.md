@@ -122,6 +122,7 @@ A second model-run review read these later changes. It judged the first two **we
 | --- | --- | --- |
 | `ThinLinkTest` | It uses the default ranges of ID runs. Seeds, load and limits are unchanged. | With the simulator's ranges of 64 entries, it had not ended after ten minutes, against 110 s before. Half of the stack samples were in `IndexView`, which visits every run at each change. With small ranges, seed 5 had failed once, and the other verdicts are unknown. |
 | `FailoverDeadlineTest` | Seed 5 of the flapping coordinator is expected to fail. | [An open bug](fast-failover.md). |
+| `DurableStateTest` | It submits its transfer after the first snapshot. Seed and assertions are unchanged. | That snapshot's delayed flush had come to cover the transfer, so the log no longer had its only copy. |
 | `DeferredVerificationTest` | A forged fetch follows four outages, the original one included. | With one, the mutant without the check of the parent's hash survived. |
 | `claimIsNeverAnOutcome` | It uses a `conflict` claim. | It had asserted [a bug](bugs/interrupted-claim-burns-payment.md). |
 

@@ -36,6 +36,12 @@ class DurableStateTest extends MembershipScenario {
     SnapshotInterval interval = new SnapshotInterval(1_000_000, Duration.ofDays(1).toMillis());
     createNetwork(settings -> settings.withSnapshotInterval(interval), 4);
     simulation.start();
+    // The first cut starts an interval, and its snapshot's flush has a random delay.
+    runUntil(
+        "the first snapshot",
+        () ->
+            simulation.getReplicas().stream()
+                .noneMatch(replica -> replica.getStorage().snapshots().listSequences().isEmpty()));
     List<LogRecord> copies = new ArrayList<>();
     getLeader(FRANKFURT)
         .getReplica()
