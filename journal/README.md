@@ -63,6 +63,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Certified ID runs](id-runs.md)
 - [Archiving old history](archive.md)
 - [Moving a bank](bank-moves.md)
+- [The directory and the ledger stream](directory-and-stream.md)
 - [Recovering a lost network](network-recovery.md)
 - [Writing a payload twice](writing-payloads-twice.md)
 - [Bursts on the disk](disk-bursts.md)

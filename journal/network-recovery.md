@@ -47,3 +47,18 @@ The price is that a program which passes none stops at the first void position u
   Keeping it always was rejected: a later term in the lost regions may have ordered other entries there, whose receipts would then count as kept.
 - One source must hold all entries up to its snapshot. Partial histories are not joined.
 - The check that the old network has stopped cannot see a majority that is cut off from the operators.
+
+## Duration
+
+One run, with all processes on three cores of a shared machine: two regions of four were killed under load, and one region's disks survived with 710,572 entries.
+
+| step | seconds |
+| --- | --- |
+| `inspect` of four disks | 6 |
+| `prepare`, of which 10 wait for the old network | 19 |
+| `sign`, with the same wait | 12 |
+| `install`, per replica | 3 |
+| start of four replicas, until the first receipt | 19 |
+
+The goal is 10 minutes for 200 million entries. That was not run. `prepare` audits and then copies the whole ledger, and each replica indexes it again, so we expect a miss.
+f + 1 disks that agree on a state's hash would prove it without a replay, and the certified ID runs could be copied.

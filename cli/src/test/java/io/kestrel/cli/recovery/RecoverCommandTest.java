@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.training.EmbeddedNetwork;
+import io.kestrel.client.Signer;
 import io.kestrel.core.chain.LogRecord;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.WriteAheadLog;
@@ -15,8 +16,12 @@ import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.Ed25519;
+import io.kestrel.protocol.crypto.KeyFiles;
+import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.genesis.Recovery;
 import io.kestrel.protocol.merkle.MerkleFrontier;
+import io.kestrel.protocol.receipt.ReceiptFile;
 import io.kestrel.server.local.Polling;
 import io.kestrel.storage.FileStorage;
 import io.kestrel.storage.RecoverySource;
@@ -32,6 +37,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -175,6 +181,52 @@ class RecoverCommandTest {
   }
 
   @Test
+  void reportsADamagedLog(@TempDir Path directory) throws IOException {
+    PathUtils.copyDirectory(old.getFile("late/lagos-1"), directory);
+    assertThat(inspectSources(directory).output()).doesNotContain("damaged");
+    try (Stream<Path> files = Files.list(directory.resolve("log"))) {
+      Path file = files.sorted().findFirst().orElseThrow();
+      byte[] bytes = Files.readAllBytes(file);
+      Arrays.fill(bytes, 1024, 1088, (byte) 1);
+      Files.write(file, bytes);
+    }
+
+    assertThat(inspectSources(directory, old.getFile("late/lagos-2")).output())
+        .contains("the log of " + directory + " is damaged");
+  }
+
+  @Test
+  void doesNotKeepAReceiptByItsPositionAmongUnprovedEntries(@TempDir Path directory)
+      throws IOException {
+    ReceiptFile receipt =
+        ByteReader.decode(Files.readAllBytes(old.getFile("lost.receipt")), ReceiptFile::decode);
+    try (EmbeddedNetwork next = createSuccessor(old, directory)) {
+      assertThat(prepareRecovery(old, next, old.getFile("forked/lagos-1")))
+          .returns(0, CommandResult::exitCode);
+      Genesis proposed = GenesisFile.readUnverified(next.getFile("recovery/proposal.toml"));
+      Recovery recovery = proposed.findRecovery();
+      // The forked disk may have reached a certified snapshot after its payment.
+      Genesis genesis =
+          proposed.withRecovery(
+              new Recovery(
+                  recovery.prefix(),
+                  recovery.previous(),
+                  recovery.stateHash(),
+                  recovery.successors(),
+                  recovery.operators(),
+                  List.of(),
+                  Math.min(recovery.provedSize(), lostPosition)));
+
+      assertThat(receipt.isLost(genesis)).isFalse();
+      assertThatThrownBy(
+              () ->
+                  receipt.verify(
+                      new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId()), genesis))
+          .hasMessageContaining("unproved entry");
+    }
+  }
+
+  @Test
   void rejectsAForeignSource(@TempDir Path directory) throws IOException {
     try (EmbeddedNetwork next = createSuccessor(old, directory)) {
       assertFailure(
@@ -228,6 +280,12 @@ class RecoverCommandTest {
       startReplicas(old);
       submitPayment(old, "lost");
       assertFailure(prepareRecovery(old, second, sources), "the old network still commits");
+      Signer unknownKey = Signer.create(KeyFiles.readPrivateKey(old.getFile("bank.key")));
+      assertThatThrownBy(
+              () ->
+                  OldNetworkCheck.requireNoCommits(
+                      GenesisFile.read(old.getGenesisFile()), null, List.of(), unknownKey))
+          .hasMessageContaining("may still commit");
       NAMES.forEach(old::stopReplica);
       recoverLedger(old, second, sources);
       startReplicas(old);
