@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * A bank's debits and credits in ledger order, verified and without gaps. To resume after a
@@ -46,8 +47,8 @@ public final class Feed implements AutoCloseable {
   /** Does the same with another {@code timeout}. */
   public CompletableFuture<List<TransferReceipt>> readNext(Duration timeout) {
     ClientSettings.validateTimeout(timeout);
-    return startCheck.thenCompose(
-        ignored ->
+    return startCall(
+        () ->
             core.runCall(
                 new CallContext(client::getPrincipal),
                 timeout,
@@ -60,8 +61,8 @@ public final class Feed implements AutoCloseable {
    * in the answer's ledger, which may be stale.
    */
   public CompletableFuture<Verified<List<TransferReceipt>>> readAvailable() {
-    return startCheck.thenCompose(
-        ignored ->
+    return startCall(
+        () ->
             core.runCall(
                 new CallContext(client::getPrincipal),
                 client.getTimeout(),
@@ -83,6 +84,13 @@ public final class Feed implements AutoCloseable {
                         && reader.getCompletedStepCount() != stepCount
                     ? readAcrossGaps()
                     : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Returns the call's own future, since cancelling a dependent stage would not end the call. */
+  private <T> CompletableFuture<T> startCall(Supplier<CompletableFuture<T>> call) {
+    return startCheck.isCompletedExceptionally()
+        ? startCheck.thenCompose(ignored -> call.get())
+        : call.get();
   }
 
   @Override
