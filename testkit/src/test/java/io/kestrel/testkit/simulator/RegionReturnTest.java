@@ -87,11 +87,8 @@ class RegionReturnTest extends MembershipScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Catching up takes the voters' CPU.",
-      withExceptions = AssertionError.class)
   void regionOf40VotersThatIsShortOfCpuHasReceiptsWithin10Seconds() {
-    // About a third of the seeds meet the deadline.
+
     for (int seed = 1; seed <= 5; seed++) {
       startLoadedNetwork(seed, 4, 4, 40);
       runAbsence(SHORT_ABSENCE, isolateRegion());
