@@ -231,7 +231,7 @@ long getAcceptedHeight(int clusterId, CutId term) {
         new Mutation(
             "imports not closed",
             "core.merge.ImportRules",
-            "Math.max(direct, indirect.getHeight(otherId))",
+            "Math.max(direct, maxHeightByClusterId[clusterId])",
             "direct",
             MERGE_MODEL,
             "P1: an acceptance imports"),
