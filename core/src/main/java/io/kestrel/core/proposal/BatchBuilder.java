@@ -150,6 +150,11 @@ public final class BatchBuilder {
     if (!isAcceptingCuts(chain, plan)) {
       return heartbeatNanos * 9 / 10;
     }
+    // The other clusters complain only once this one's imports show that a majority is connected.
+    if (executor.isOwnChainOverdue()
+        && executor.getUnexecutedNanos() < settings.orderingTimeoutNanos()) {
+      return getFullImportIntervalNanos();
+    }
     return plan.merge().acceptedCut().equals(chain.getTip().header().merge().acceptedCut())
         ? heartbeatNanos
         : getFullImportIntervalNanos();
