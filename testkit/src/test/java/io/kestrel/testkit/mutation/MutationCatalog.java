@@ -357,7 +357,7 @@ long getAcceptedHeight(int clusterId, CutId term) {
             "attesterCount >= configuration.getWeakQuorumSize()",
             "attesterCount >= configuration.getFaultTolerance()",
             createProposalDetector("FORGED_BANK_SIGNATURE_IN_LARGE_BATCH"),
-            INVALID_BATCH_PREPARED),
+            "P7: .* which no bank signed"),
         new Mutation(
             "duplicate check skips the index",
             "core.pool.PendingRequest",

@@ -21,8 +21,8 @@ final class TimeoutMutations {
         new Mutation(
             "timeout overridden by a second monitor",
             "core.proposal.LocalAgreement",
-            "engine.getLeaderTimeouts()",
-            "new io.kestrel.consensus.LeaderTimeouts(1, 0, 750_000_000)",
+            "status.leader(), engine.getLeaderTimeouts()",
+            "status.leader(), new io.kestrel.consensus.LeaderTimeouts(1, 0, 750_000_000, 0)",
             SLOW_QUORUM,
             "two batches commit"),
         new Mutation(
