@@ -58,11 +58,12 @@ record BackupProofs(ProofFileReader reader, SigningContext signing) {
   private Configuration followProofs(
       Configuration first, long endEpoch, Consumer<ConfigurationProof> visitor) {
     Configuration current = first;
-    List<ConfigurationProof> page;
-    while (!(page = readPage(current, endEpoch)).isEmpty()) {
+    List<ConfigurationProof> page = readPage(current, endEpoch);
+    while (!page.isEmpty()) {
       verifyPage(current, page);
       page.forEach(visitor);
       current = page.getLast().nextConfiguration();
+      page = readPage(current, endEpoch);
     }
     return current;
   }
