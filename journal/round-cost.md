@@ -23,6 +23,12 @@ Simulated, for a replica outside the coordinator, at 200 calls a second. Each co
 - **A replica collects checkpoint signatures from 2f peers** instead of 3f, and from all after a tick without a certificate. With 13 voters, shares and subscriptions fell from 4.2 to 2.0 per round.
 - `AcceptanceLags` read every chain at every batch, and decoded an archived link for each. It now reads the grown chain. Not timed.
 
+**On real processes,** `many-regions.toml` on 32 cores had medians of 1.2 to 1.5 s at ec3086a3, and of 720 to 900 ms at 542a3c7a, with a p99 of 1.6 to 3.8 s. The goal is a p99 of 700 ms.
+These are single runs. The second had no events, and includes other changes to the transport and the request path. **No change above was timed by itself, and the CPU per round was not measured again.**
+The first run used 49 CPU-seconds per replica for about 720 rounds, so start-up, compilation and periodic work probably exceed the rounds. No profile of 25 clusters confirms that.
+
+A simulated region of 40 that is short of CPU now has receipts 6.4 to 6.7 s after its return, in five seeds; two thirds had missed 10 s. The batch interval doubled at the same time, which alone halves the backlog.
+
 ## Why every logged batch can be proved
 
 A proof by hash is safe by the induction in docs/protocol.md, which does not depend on the listing batch being a cut. It had been [removed](bugs/unprovable-logged-batch.md) for liveness:

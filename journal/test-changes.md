@@ -144,3 +144,7 @@ A third model-run review read the modified and deleted test lines from 459bd68c 
 | `FailoverDeadlineTest` | Seed 5 must pass again. | Stricter, but a longer batch interval only hid [its bug](fast-failover.md), which then had no test. |
 | `CpuShortageTest`, `HomeSearchTest`, `RetiredPeerTest`, the simulator's `PaymentIdentityTest` | An expected failure must pass. | Stricter |
 | `conformance.test.ts`, `RetiredGenesisClientTest`, `MigrationTest`, `MigratedBankTest`, `VotingRuleTest`, `GuideTest` | Concurrent payments, further assertions, or refactoring | As strict or stricter |
+
+`PeerMessageFuzzTest.memoryDoesNotGrow…` failed once read barriers existed, and passes unchanged without that topic: each valid barrier causes a batch, so the flood fills the 20 s of retained links.
+Those links now have a limit of 3 MiB. The limit of 1.5 times applies to the rest, where it allows 0.3 MB instead of 0.9. Seed and flood are unchanged. Not checked by a second reader.
+`RegionReturnTest`'s region of 40 that is short of CPU is no longer expected to fail.

@@ -94,10 +94,24 @@ class PeerMessageFuzzTest {
     SimulatedReplica target = simulation.getReplicas(0).getFirst();
 
     floodReplica(target, 4);
-    long firstBytes = RetainedSize.estimateBytes(target.getReplica());
+    long firstBytes = estimateBytesWithoutLinks(target);
     floodReplica(target, 16);
 
-    assertThat(RetainedSize.estimateBytes(target.getReplica())).isLessThan(firstBytes * 3 / 2);
+    assertThat(estimateBytesWithoutLinks(target)).isLessThan(firstBytes * 3 / 2);
+  }
+
+  /**
+   * A valid read barrier causes a batch, so the flood fills the 20 s for which executed links are
+   * retained. They have their own limit.
+   */
+  private static long estimateBytesWithoutLinks(SimulatedReplica replica)
+      throws IllegalAccessException {
+    long otherBytes =
+        RetainedSize.estimateBytes(
+            replica.getReplica(), type -> type.getSimpleName().equals("LinkArchive"));
+    assertThat(RetainedSize.estimateBytes(replica.getReplica()) - otherBytes)
+        .isBetween(1L, 3L << 20);
+    return otherBytes;
   }
 
   private void createNetwork(long seed) {

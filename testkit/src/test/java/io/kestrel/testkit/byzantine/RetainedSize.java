@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,12 +34,17 @@ public final class RetainedSize {
   private RetainedSize() {}
 
   public static long estimateBytes(Object root) throws IllegalAccessException {
+    return estimateBytes(root, _ -> false);
+  }
+
+  static long estimateBytes(Object root, Predicate<Class<?>> isExcluded)
+      throws IllegalAccessException {
     Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
     Deque<Object> unvisited = new ArrayDeque<>(List.of(root));
     long sizeBytes = 0;
     while (!unvisited.isEmpty()) {
       Object object = unvisited.pop();
-      if (visited.add(object)) {
+      if (!isExcluded.test(object.getClass()) && visited.add(object)) {
         List<@Nullable Object> references = listReferences(object);
         sizeBytes +=
             OBJECT_BYTES
