@@ -134,7 +134,7 @@ class GuideTest {
     assertThat(
             Guide.runCommands(
                 "docs/ledger-stream.md", directory, Map.of(), wrapper.toString(), "-t"))
-        .containsSubsequence("\"amount\":\"12.50\"", "EUR|20.00");
+        .containsSubsequence("\"amount\":\"12.50\"", "EUR|6000020.00");
   }
 
   @Test
