@@ -101,7 +101,7 @@ class Accounts:
         bank, payer, payee = self.find_parties(transfer)
         owners = [payer.bank, payee.bank] if succeeded and transfer.kind != "group" else []
         other_bank = next((owner for owner in owners if owner is not bank), None)
-        is_own_debit = payer and payer.bank is bank and transfer.kind not in ("commit", "rejection")
+        is_own_debit = payer and payer.bank is bank
         distances = [
             link_entry(payer, position) if owners or is_own_debit else 0,
             link_entry(payee, position) if settled else 0,

@@ -43,6 +43,12 @@ class SettlementTest(unittest.TestCase):
         self.apply_entry("commit", "ok", END, bank=1)
         self.assert_rejects_entry("expiry", "expired", END, time_ms=DEADLINE_MS + 1)
 
+    def test_links_failed_commit_of_payer_bank_into_payer_statement(self):
+        self.add_reservation()
+        self.apply_entry("commit", "ok", END, bank=1)
+        self.apply_entry("commit", "reservation_not_open", END)
+        self.assertEqual(self.accounts.accounts[0].last_position, 2)
+
     def test_rejects_late_commit(self):
         self.add_reservation()
         self.assert_rejects_entry("commit", "ok", END, bank=1, time_ms=DEADLINE_MS + 1)
