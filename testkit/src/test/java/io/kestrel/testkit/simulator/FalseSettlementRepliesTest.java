@@ -26,17 +26,23 @@ class FalseSettlementRepliesTest {
       Liar liar = new Liar(simulation.getGenesis(), 0);
       simulation.getReplicas(0).get(liarIndex).setHooks(liar);
       BankClient bank = simulation.start().getBanks().getClient(0);
-      liar.setBehaviors(Set.of(Behavior.FALSE_REPLY));
       GroupProposal group =
           bank.proposeGroup(
               new UUID(1, 1),
               List.of(new Group.Leg(0, 1, 5, "EUR", new byte[0])),
               Instant.ofEpochMilli(Long.MAX_VALUE));
 
-      GroupStatus status =
-          simulation.await("the state is read", bank.getGroupStatus(group), TIMEOUT).value();
+      // A voter that lies in the read's first step is not polled, so the lies start mid-read.
+      for (long delayNanos = 20_000_000; delayNanos >= 0; delayNanos -= 100_000) {
+        liar.setBehaviors(Set.of());
+        var read = bank.getGroupStatus(group);
+        simulation.runFor(Duration.ofNanos(delayNanos));
+        liar.setBehaviors(Set.of(Behavior.FALSE_REPLY));
 
-      assertThat(status.state()).isEqualTo(GroupStatus.State.PENDING);
+        GroupStatus status = simulation.await("the state is read", read, TIMEOUT).value();
+
+        assertThat(status.state()).isEqualTo(GroupStatus.State.PENDING);
+      }
     }
   }
 }
