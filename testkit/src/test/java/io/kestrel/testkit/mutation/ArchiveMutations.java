@@ -20,11 +20,11 @@ final class ArchiveMutations {
             CAMPAIGN,
             EARLY_DROP),
         new Mutation(
-            "archive: the retention alone allows a drop",
+            "archive: the own region's record alone allows a drop",
             "ledger.HistoryRules",
             "Math.min(heldSize, expiredSize)",
-            "expiredSize",
-            CAMPAIGN,
+            "Math.min(cluster.history.heldSize(), expiredSize)",
+            Detector.create("simulator.ArchiveTest", "regionDropsNothingThatAnotherLacks"),
             EARLY_DROP),
         new Mutation(
             "archive: a failed read-back is signed",

@@ -258,6 +258,7 @@ class HandoverTest extends MembershipScenario {
   @Test
   void learnerIsNotPromotedBeforeItsRetractionHasExecuted() {
     startQuietNetwork(4);
+    simulation.runFor(LONG_OUTAGE);
     blockedBackfill = simulation.getBackfillFaults().dropResponses(_ -> true);
     List<SimulatedReplica> learners =
         listFollowers(FRANKFURT).stream().limit(2).map(this::replaceMember).toList();
@@ -265,19 +266,27 @@ class HandoverTest extends MembershipScenario {
     runUntil(
         "decisions that list both learners as incomplete",
         () -> simulation.getNewestLedger().getClusters().get(FRANKFURT).getDecisions().size() == 2);
+    assertThat(learners).noneMatch(this::isListedAsComplete);
     blockedBackfill.cancel();
     learners.forEach(this::waitUntilListedAsComplete);
     AtomicBoolean losesCommands = new AtomicBoolean(true);
-    liars.put(
-        learners.getFirst(),
-        (environment, _) ->
-            new InterceptedNetwork(
-                environment.network(),
-                (peer, topic, message) -> {
-                  if (topic != Topic.CONTROL_RECORDS || !losesCommands.get()) {
-                    environment.network().send(peer, topic, message);
-                  }
-                }));
+    // Either retraction would withdraw both decisions.
+    for (SimulatedReplica learner : learners) {
+      liars.put(
+          learner,
+          (environment, _) ->
+              new InterceptedNetwork(
+                  environment.network(),
+                  (peer, topic, message) -> {
+                    if (topic != Topic.CONTROL_RECORDS
+                        || !losesCommands.get()
+                        || ByteReader.decode(message, ControlMessage::decode)
+                            .commands()
+                            .isEmpty()) {
+                      environment.network().send(peer, topic, message);
+                    }
+                  }));
+    }
 
     restartWithGaps(learners);
     learners.getFirst().setApiReachable(true);
