@@ -9,7 +9,7 @@ Cost: one more entry when a resend adds a UETR.
 
 Test: `EditedFileTest.paysSecondUetrThatIsAddedToTxId` and `recognizesAddedUetrAfterAnotherPaymentIsResentWithTheTxId`.
 
-## Open: a corrected resend
+## A corrected resend
 
 A model-run test of 0.4.0 sent random forms of a payment through the gateway and the TypeScript client, on real processes. In 3 of 300 groups, two UETRs were `saved` with one entry:
 
@@ -23,6 +23,8 @@ V's resend records no entry, since both of its keys are recorded. So U sees the 
 | --- | --- |
 | V stays a conflict. | Built in both clients, and reverted. Seed 2 of `PaymentFileModelTest` then rejects the true resend of a paid transaction, which invites a second payment. |
 | V's first entry excludes U. | Not built. A stray transaction would have the same effect on U; `uetrOfOtherContentExcludesNoOther` forbids that. |
-| V's resend records a further link, under a key derived from V. | Not built. It is the only option that keeps all three rules, and needs a write where files now only read. |
+| V's resend records a further link, under a key derived from V. | **Chosen,** as the only option that keeps all three rules. The SDK and the TypeScript client submit it beside the recorded `TxId`, so it is a duplicate and cannot pay. The ledger's rules are unchanged. |
 
-Test: `PaymentIdentityTest.correctedUetrAndAnotherAreNotBothSaved`, which is expected to fail.
+Test: `PaymentIdentityTest.correctedUetrAndAnotherAreNotBothSaved` and `uetrThatIsCorrectedAfterAnotherWasAddedStaysAConflict`.
+
+A look-up of V alone still gives the conflict of its first entry, since a look-up has no content.

@@ -23,6 +23,7 @@ export interface TransferEntry {
 
 export const MAX_UETR_LINK_COUNT = 16;
 
+const LINK_ID_PREFIX = "ff554554524c4b";
 const LAST_SUCCESS_CODE = 166;
 const TRANSFER_ENTRY_KIND = 1;
 
@@ -57,10 +58,18 @@ export function decodeTransferEntry(entry: Buffer): TransferEntry {
   return { ...fields, uetrLinkIndex: reader.readU8() };
 }
 
+/** Returns the ID that records the corrected resend of a UETR whose entry has other content. */
+export function deriveCorrectionId(uetr: string): string {
+  return createHash("sha256")
+    .update(`${LINK_ID_PREFIX}00${uetr}`, "hex")
+    .digest("hex")
+    .slice(0, 32);
+}
+
 /** Returns the ID under which a look-up finds one of the entries that added a UETR to `key`. */
 export function deriveUetrLinkId(key: string, linkIndex: number): string {
   const hash = createHash("sha256").update(key, "hex").digest("hex");
-  return `ff554554524c4b${linkIndex.toString(16).padStart(2, "0")}${hash.slice(0, 16)}`;
+  return `${LINK_ID_PREFIX}${linkIndex.toString(16).padStart(2, "0")}${hash.slice(0, 16)}`;
 }
 
 /** Returns whether the entry is a payment, a reservation or another operation that succeeded. */

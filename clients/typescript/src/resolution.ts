@@ -1,5 +1,6 @@
 // The rules of docs/outcomes.md that turn the entries of an item's keys into its outcome.
 import {
+  deriveCorrectionId,
   deriveUetrLinkId,
   findDuplicateKey,
   hasTakenEffect,
@@ -82,7 +83,33 @@ export function resolveItem<Entry extends TransferEntry>(
     firstEntries.every((other) => other.item.id === entry.item.id) &&
     hasOneUetr &&
     (entry.item.kind === Kind.Cancellation || hasEqualContent(content!, entry.item));
-  const earlier = isSamePayment && findEarlierUetr(entries, entry.item, entriesByKey);
+  const corrections: Entry[] = [];
+  for (const { item: recorded, uetrLinkIndex } of isSamePayment ? entries : []) {
+    // A UETR with other content excludes no other, so its corrected resend needs a further link.
+    if (uetrLinkIndex !== undefined && !isResendOf(entry.item, recorded, recorded)) {
+      const correctionId = deriveCorrectionId(recorded.id);
+      const correction = entriesByKey.get(correctionId);
+      if (correction !== undefined) {
+        corrections.push(correction);
+      } else if (item.kind !== Kind.Cancellation) {
+        return {
+          status: "send",
+          next: {
+            ...item,
+            id: correctionId,
+            alternateId: recorded.alternateId,
+            hasDerivedId: false,
+          },
+        };
+      } else {
+        return absentKeys.has(correctionId)
+          ? { status: "conflict", entry }
+          : { status: "look up", keys: [correctionId] };
+      }
+    }
+  }
+  const earlier =
+    isSamePayment && findEarlierUetr([...entries, ...corrections], entry.item, entriesByKey);
   if (earlier) {
     return earlier === "conflict"
       ? { status: "conflict", entry }

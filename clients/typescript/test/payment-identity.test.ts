@@ -79,6 +79,25 @@ test("reports the second UETR that is added to a TxId as a conflict", async () =
   assert.equal(region.paymentCount, 1);
 });
 
+test("lets a corrected UETR exclude a later one", async () => {
+  assert.equal(await submitPayment(second), "saved 0");
+  assert.equal(await submitPayment(first, { alternateId: second, amount: 6n }), "conflict 0");
+
+  assert.equal(await submitPayment(first, { alternateId: second }), "saved 0");
+  assert.equal(await submitPayment(third, { alternateId: second }), "conflict 0");
+  assert.equal(await submitPayment(first), "saved 0");
+  assert.equal(region.paymentCount, 1);
+});
+
+test("reports a UETR that is corrected after another was added as a conflict", async () => {
+  assert.equal(await submitPayment(second), "saved 0");
+  assert.equal(await submitPayment(first, { alternateId: second, amount: 6n }), "conflict 0");
+
+  assert.equal(await submitPayment(third, { alternateId: second }), "saved 0");
+  assert.equal(await submitPayment(first, { alternateId: second }), "conflict 0");
+  assert.equal(region.paymentCount, 1);
+});
+
 test("pays nothing under either key of a cancelled payment", async () => {
   assert.equal(await cancelPayment(first, second), "saved 160");
 

@@ -94,7 +94,10 @@ final class PaymentFollower {
     }
     Outcome outcome = resolver.findOutcome();
     boolean leavesPayableKey = submission.isCancellation() && outcome instanceof Outcome.Saved;
-    if (!missingKeys.isEmpty() && (outcome == null || leavesPayableKey)) {
+    Transfer correction = resolver.findCorrection();
+    if (correction != null) {
+      submitSubstitute(submission, correction);
+    } else if (!missingKeys.isEmpty() && (outcome == null || leavesPayableKey)) {
       submitUnderTarget(submission, missingKeys.get(0));
     } else if (outcome == null) {
       submission.reportOutcome(
@@ -109,10 +112,15 @@ final class PaymentFollower {
   }
 
   /** An earlier release made a key the alias of {@code targetId}, and stopped before it paid. */
-  @SuppressWarnings("FutureReturnValueIgnored")
   private void submitUnderTarget(Submission submission, UUID targetId) {
-    Transfer transfer =
-        submission.getTransfer().withDerivedId(false).withAlternateId(null).withId(targetId);
+    submitSubstitute(
+        submission,
+        submission.getTransfer().withDerivedId(false).withAlternateId(null).withId(targetId));
+  }
+
+  /** Records {@code transfer}, and then follows {@code submission} again. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void submitSubstitute(Submission submission, Transfer transfer) {
     long timeoutNanos = submission.getRemainingNanos(scheduler.getMonotonicNanos());
     requireNonNull(submitter)
         .submit(
@@ -126,7 +134,7 @@ final class PaymentFollower {
               if (outcome instanceof Outcome.Unknown) {
                 submission.reportOutcome(
                     new Outcome.Unknown(
-                        "the ID stands for id=" + targetId + ", which has no receipt"));
+                        "the ID stands for id=" + transfer.id() + ", which has no receipt"));
               } else {
                 followSubmission(submission);
               }

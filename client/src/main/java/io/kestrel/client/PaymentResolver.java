@@ -35,8 +35,10 @@ public final class PaymentResolver {
   private final Set<UUID> uetrs = new HashSet<>();
   private boolean hasCycle;
 
-  /** Whether a UETR on the path has predecessors that no link leads to. */
+  /** Whether a UETR on the path has no link with the content of the payment. */
   private boolean hasUnlinkedUetr;
+
+  private @Nullable Transfer correction;
 
   private PaymentResolver(Transfer transfer, Function<UUID, @Nullable TransferReceipt> entries) {
     this.transfer = transfer;
@@ -57,6 +59,7 @@ public final class PaymentResolver {
       resolver.followKey(transfer.alternateId());
     }
     resolver.duplicates.forEach(resolver::addEarlierUetrs);
+    resolver.duplicates.forEach(resolver::followCorrection);
     return resolver;
   }
 
@@ -91,6 +94,14 @@ public final class PaymentResolver {
             .findFirst()
             .orElse(firstEntries.get(0));
     return isSamePayment() ? new Outcome.Saved(first) : new Outcome.Conflict(first);
+  }
+
+  /**
+   * Returns what a submission must record before its outcome is final, or null. It assumes what
+   * {@link #findOutcome} does. The transfer's alternate ID is recorded, so it moves no money.
+   */
+  public @Nullable Transfer findCorrection() {
+    return correction;
   }
 
   @Nullable TransferReceipt findNearestDuplicate() {
@@ -200,6 +211,34 @@ public final class PaymentResolver {
           && isResendOf(first, entry.getTransfer(), duplicate.getTransfer())) {
         addUetr(entry.getTransfer());
       }
+    }
+  }
+
+  /**
+   * A UETR that was added with other content excludes no other. Its corrected resend therefore
+   * competes with them by a further duplicate entry.
+   */
+  private void followCorrection(TransferReceipt duplicate) {
+    Transfer recorded = duplicate.getTransfer();
+    if (!duplicate.getEntry().addsUetr()
+        || !isSamePayment()
+        || isResendOf(firstEntries.get(0).getTransfer(), recorded, recorded)) {
+      return;
+    }
+    UUID correctionId = UetrLinks.deriveCorrectionId(recorded.id());
+    TransferReceipt entry = entries.apply(correctionId);
+    if (entry != null) {
+      addEarlierUetrs(entry);
+      return;
+    }
+    missingKeys.add(correctionId);
+    hasUnlinkedUetr = true;
+    if (!isCancellation(transfer)) {
+      correction =
+          transfer
+              .withDerivedId(false)
+              .withId(correctionId)
+              .withAlternateId(recorded.alternateId());
     }
   }
 

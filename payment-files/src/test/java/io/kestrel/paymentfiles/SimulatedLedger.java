@@ -115,6 +115,11 @@ final class SimulatedLedger {
         return CompletableFuture.completedFuture(new Outcome.Unknown("timeout"));
       }
       recordTransfer(transfer, this);
+      Transfer correction =
+          PaymentResolver.resolveTransfer(transfer, entriesByKey::get).findCorrection();
+      if (correction != null) {
+        recordTransfer(correction, this);
+      }
       return CompletableFuture.completedFuture(
           requireNonNull(
               PaymentResolver.resolveTransfer(transfer, entriesByKey::get).findOutcome()));

@@ -36,6 +36,17 @@ public final class UetrLinks {
     return new UUID(ID_PREFIX + linkIndex, BigEndian.getLong(hash, 0));
   }
 
+  /**
+   * Returns the ID under which a client records the corrected resend of {@code uetr}, whose own
+   * entry has other content than the payment.
+   */
+  public static UUID deriveCorrectionId(UUID uetr) {
+    byte[] hash =
+        Sha256.getThreadDigest()
+            .digest(new ByteWriter(24).writeLong(ID_PREFIX).writeUuid(uetr).toByteArray());
+    return new ByteReader(hash).readUuid();
+  }
+
   /** Returns the link's key, which is outside the namespace of the bank's own IDs. */
   public static TransferKey deriveLinkKey(TransferKey alternateKey, int linkIndex) {
     UUID alternateId = new UUID(alternateKey.idHigh(), alternateKey.idLow());

@@ -19,7 +19,6 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class PaymentIdentityTest extends PaymentScenario {
   PaymentIdentityTest() {
@@ -80,17 +79,35 @@ final class PaymentIdentityTest extends PaymentScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A corrected resend records no entry, so it excludes no other UETR",
-      withExceptions = AssertionError.class)
   void correctedUetrAndAnotherAreNotBothSaved() {
     assertSaved(submitTransfer(createPayment(TX_ID, null)), OK);
     assertConflict(submitTransfer(createPayment(OTHER_UETR, 11, "").withAlternateId(TX_ID)));
 
-    Outcome corrected = submitTransfer(createPayment(OTHER_UETR, TX_ID));
+    Outcome corrected = submitCorrectedResend();
     Outcome other = submitTransfer(createPayment(UETR, TX_ID));
 
-    assertThat(List.of(corrected, other)).hasAtLeastOneElementOfType(Outcome.Conflict.class);
+    assertSaved(corrected, OK);
+    assertConflict(other);
+    assertSaved(submitTransfer(createPayment(OTHER_UETR, null)), OK);
+    assertThat(getPaidAmount()).isEqualTo(10);
+  }
+
+  @Test
+  void uetrThatIsCorrectedAfterAnotherWasAddedStaysAConflict() {
+    assertSaved(submitTransfer(createPayment(TX_ID, null)), OK);
+    assertConflict(submitTransfer(createPayment(OTHER_UETR, 11, "").withAlternateId(TX_ID)));
+    assertSaved(submitTransfer(createPayment(UETR, TX_ID)), OK);
+
+    assertConflict(submitCorrectedResend());
+    assertSaved(findOutcome(UETR), OK);
+    assertThat(getPaidAmount()).isEqualTo(10);
+  }
+
+  private Outcome submitCorrectedResend() {
+    simulation
+        .getBanks()
+        .recordSigned(createPayment(UetrLinks.deriveCorrectionId(OTHER_UETR), TX_ID));
+    return submitTransfer(createPayment(OTHER_UETR, TX_ID));
   }
 
   @Test
