@@ -64,7 +64,7 @@ The two Java methods around those calls are now compiled early by C2, and never 
 ### Ticks
 
 Streams took 7% of an idle replica's CPU time: one pipeline of seven stages over four voters took 100 µs per tick. The three most expensive, with 2.7 points, no longer use streams. Tasks of one period share a timer.
-The throttle of known peers dropped and recreated its budgets at almost every message, for 0.3 points. No profile was taken afterwards.
+The throttle of known peers dropped and recreated its budgets at almost every message, for 0.3 points. Afterwards streams took 5%, but an idle replica used 48 ms/s without its compilers, against 49.5: no clear gain, in one run each that also differed by other changes.
 
 ## What gained nothing
 
