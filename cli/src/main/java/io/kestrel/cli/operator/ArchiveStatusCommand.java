@@ -58,7 +58,7 @@ final class ArchiveStatusCommand implements Callable<Integer> {
         : ExitCode.SOFTWARE;
   }
 
-  private static ArchiveStatus parseStatus(@Nullable JsonNode details) {
+  static ArchiveStatus parseStatus(@Nullable JsonNode details) {
     JsonNode node = details == null ? MissingNode.getInstance() : details.at("/sync/archive");
     return new ArchiveStatus(
         Failures.sanitizeText(node.path("location").asString("")),
@@ -71,7 +71,7 @@ final class ArchiveStatusCommand implements Callable<Integer> {
         node.path("damaged_range_count").asInt(0));
   }
 
-  private static String describeProblem(ArchiveStatus status) {
+  static String describeProblem(ArchiveStatus status) {
     if (!status.problem().isEmpty()) {
       return status.problem();
     }

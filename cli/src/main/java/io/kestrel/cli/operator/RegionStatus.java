@@ -94,7 +94,16 @@ public record RegionStatus(
           && details != null
           && diagnosis.voting()
           && details.at("/sync/history_complete").asBoolean(false)
-          && !isBuildingBalanceIndex(details);
+          && !isBuildingBalanceIndex(details)
+          && describeArchiveProblem().isEmpty();
+    }
+
+    private String describeArchiveProblem() {
+      String text =
+          details == null || details.at("/sync/archive").isMissingNode()
+              ? ""
+              : ArchiveStatusCommand.describeProblem(ArchiveStatusCommand.parseStatus(details));
+      return text.isEmpty() ? "" : "archive: " + text;
     }
 
     /** The limit is several seconds of peak load, so that a busy worker is no rebuild. */
@@ -136,7 +145,8 @@ public record RegionStatus(
 
     /** Returns its mismatched peers, its diagnosis and its problem; empty if it has none. */
     public String describeProblems() {
-      return Stream.of(describeMismatchedPeers(), diagnosis.description(), problem)
+      return Stream.of(
+              describeMismatchedPeers(), diagnosis.description(), problem, describeArchiveProblem())
           .filter(text -> !text.isEmpty())
           .collect(Collectors.joining("; "));
     }

@@ -217,6 +217,23 @@ class ArchiveFaultTest extends ArchiveScenarioSteps {
   }
 
   @Test
+  void destroyedArchiveIsRefilledFromARetiredRegionThatStillRuns() {
+    TransferReceipt old = startSmallNetwork(4, 4);
+    SimulatedObjectStore store = setNewArchive(FRANKFURT);
+    dropFirstRun(FRANKFURT);
+    assertThat(awaitResult(simulation.getOperator().retireRegion(SINGAPORE, FRANKFURT)))
+        .isEqualTo(ResultCode.OK);
+
+    store.deleteObjects("segment-");
+    store.deleteObjects("run-");
+    waitUntilIntact(FRANKFURT);
+    simulation.getReplicas(SINGAPORE).forEach(SimulatedReplica::destroy);
+
+    assertRetryKeepsPosition(old);
+    assertServesAllEntries(getLeader(FRANKFURT));
+  }
+
+  @Test
   void regionWithTheLastCopyIsNotRetiredBeforeTheRefill() {
     TransferReceipt old = startSmallNetwork(4, 4);
     SimulatedObjectStore store = setNewArchive(FRANKFURT);

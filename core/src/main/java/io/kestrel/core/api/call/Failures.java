@@ -49,7 +49,7 @@ public final class Failures {
   public static Failure createMissingHistory(long position) {
     return create(
         ErrorCode.CATCHING_UP,
-        "this replica is still fetching the history at position=%d; use another replica"
+        "this replica is still fetching the history at position=%d, or no archive serves it; use another replica"
             .formatted(position));
   }
 }

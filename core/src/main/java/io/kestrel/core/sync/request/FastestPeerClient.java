@@ -64,13 +64,17 @@ public final class FastestPeerClient {
     this.environment = environment;
   }
 
-  /** Asks the peers in turn, each once, until one answers or the result is not needed. */
+  /**
+   * Asks the peers in turn, each once, until one answers or the result is not needed. The voters of
+   * retired regions come last.
+   */
   public <T> void askEachPeer(
       SyncRequest request,
       Function<SyncResponse, T> verifier,
       BooleanSupplier isNeeded,
       Consumer<@Nullable T> onResult) {
     List<PublicKey> candidates = listPeers();
+    List<PublicKey> retired = new ArrayList<>(directory.listRetiredSources());
     askBestPeer(
         candidates,
         request,
@@ -78,6 +82,10 @@ public final class FastestPeerClient {
         new Consumer<@Nullable T>() {
           @Override
           public void accept(@Nullable T value) {
+            if (candidates.isEmpty()) {
+              candidates.addAll(retired);
+              retired.clear();
+            }
             if (value == null && !candidates.isEmpty() && isNeeded.getAsBoolean()) {
               askBestPeer(candidates, request, verifier, this);
             } else {
