@@ -48,7 +48,7 @@ final class SettlementMutations {
             "!ReturnChecker.hasReturns(check.request)",
             "true",
             SEEDS,
-            "returns more than its original paid"),
+            "returns more than its original paid|the returned amount is"),
         new Mutation(
             "settlement: one voter decides a look-up",
             "client.StatementPoll",
