@@ -10,6 +10,8 @@ import io.kestrel.client.scripted.ScriptedNetwork;
 import io.kestrel.client.scripted.ScriptedReplica;
 import io.kestrel.client.state.MembershipArchive;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.genesis.PinList;
+import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.ReceiptFile;
@@ -24,6 +26,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Times a new client that verifies a year of epochs over gRPC, and then its receipts. It is not
@@ -37,8 +40,11 @@ class EpochCatchUpBenchmark {
   private static final int VOTER_COUNT = Integer.getInteger("voterCount", 13);
   private static final int EPOCHS_PER_TASK = 500;
 
+  /** A day of twenty changes an hour. */
+  private static final int PIN_AGE_EPOCHS = 480;
+
   @Test
-  void verifiesAllEpochsFromTheGenesis() throws IOException {
+  void verifiesAllEpochsFromTheGenesis(@TempDir Path directory) throws IOException {
     try (LoopbackNetwork loopback = new LoopbackNetwork(VOTER_COUNT)) {
       ScriptedNetwork network = loopback.getNetwork();
       ScriptedCluster cluster = network.getCluster(0);
@@ -50,6 +56,7 @@ class EpochCatchUpBenchmark {
               .toList();
       cluster.installEpochs(proofs, getKeys(cluster, EPOCH_COUNT));
       loopback.startAllServers();
+      measurePinnedStarts(network, directory);
       ClientSettings settings = ClientSettings.DEFAULT.withTimeout(Duration.ofHours(1));
 
       long startNanos = System.nanoTime();
@@ -93,6 +100,29 @@ class EpochCatchUpBenchmark {
       System.out.printf(
           "receiptBytes=%d verification=%s seconds=%.3f%n",
           file.toBytes().length, step, (System.nanoTime() - startNanos) / 1e9);
+    }
+  }
+
+  private static void measurePinnedStarts(ScriptedNetwork network, Path directory)
+      throws IOException {
+    Configuration pinned =
+        getKeys(network.getCluster(0), Math.max(0, EPOCH_COUNT - PIN_AGE_EPOCHS)).configuration();
+    Files.writeString(
+        directory.resolve(PinList.FILE_NAME),
+        new PinList(List.of(pinned)).formatFile(network.getGenesis()));
+    for (int run = 0; run < 3; run++) {
+      long startNanos = System.nanoTime();
+      try (RegionConnection connection =
+          RegionConnection.builder(network.getGenesis(), "region-0")
+              .readFilesBeside(directory.resolve("genesis.bin"))
+              .open()) {
+        Transfer transfer = new Transfer(UUID.randomUUID(), 100, 200, 1, "EUR", new byte[0]);
+        BankClient bank = connection.openBank(1, 0, network.getBankSigner(1, 0));
+        assertThat(bank.submit(transfer).join()).isInstanceOf(Outcome.Saved.class);
+        System.out.printf(
+            "epochCount=%d pinAgeEpochs=%d receiptSeconds=%.1f%n",
+            EPOCH_COUNT, PIN_AGE_EPOCHS, (System.nanoTime() - startNanos) / 1e9);
+      }
     }
   }
 
