@@ -45,6 +45,8 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Judging the sources of a state transfer](sync-sources.md)
 - [The return of a region](region-return.md)
 - [The rate of a backfill](backfill-rate.md)
+- [Compressed blocks and fetched ID runs](compressed-backfill.md)
+- [Starting after a year of epochs](pins.md)
 - [Closing the day, and past balances](closing-the-day.md)
 - [Trusting a region that is not in the genesis](trust-in-added-regions.md)
 
@@ -104,6 +106,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Receipts of one transfer and of constant size](compact-receipts.md)
 - [The audit runs the replicas' state machine](audit.md)
 - [What a backup holds](backup.md)
+- [Incremental backups and audits](incremental-backup.md)
 - [Where the web page runs](dashboard.md)
 - [Draining a voter, and the timelines of the failure rows](draining.md)
 - [Diagnosing gray failures](gray-failure-diagnosis.md)

@@ -2,6 +2,8 @@
 
 The target is 300 MB/s at peak, for at most 5% of the p99. **The rate is missed: joiners fetch 55 to 85 MB/s on the reference set-up.**
 
+That is the state of 0.2.0 and 0.3.0. [Compressed blocks and fetched runs](compressed-backfill.md) followed.
+
 ## Roofline
 
 The CPU figures are from profiles of two joiners at about 55 MB/s, with entries of about 95 bytes. The links and disks were measured on two idle machines of another set.

@@ -10,7 +10,7 @@
 
 Writing the entries again recomputes the Merkle root, so a copy of a damaged disk fails instead of being kept. A restore is the same function in the other
 direction. It needed no new recovery code: a replica without a log or keys already catches up and registers new keys, and one without an ID index rebuilds it.
-The price is that every backup is a full copy.
+The price was that every backup was a full copy, until it became [incremental](incremental-backup.md).
 
 A checksum says nothing about a snapshot that somebody rewrote, so `verify` also compares its ledger state, byte for byte, with a replay of the entries.
 The snapshot's chain positions cannot be derived from entries. A restore [leaves them out](bugs/forged-chain-positions.md).

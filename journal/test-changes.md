@@ -148,3 +148,15 @@ A third model-run review read the modified and deleted test lines from 459bd68c 
 `PeerMessageFuzzTest.memoryDoesNotGrow…` failed once read barriers existed, and passes unchanged without that topic: each valid barrier causes a batch, so the flood fills the 20 s of retained links.
 Those links now have a limit of 3 MiB. The limit of 1.5 times applies to the rest, where it allows 0.3 MB instead of 0.9. Seed and flood are unchanged. Not checked by a second reader.
 `RegionReturnTest`'s region of 40 that is short of CPU is no longer expected to fail.
+
+### With compressed blocks and fetched runs
+
+These were not checked by a second reader.
+
+| test | change | reason |
+| --- | --- | --- |
+| `FileStorageTest`, `EntryChecker` | Both weakened checks above are restored. The checker verifies every request's signature. | `EntryCheckerTest` doctors a settlement entry's ID and signature. |
+| `JoinProcessTest` | The history's size is its compressed size, after a failure. | The joiner's files never reached a third of the uncompressed size. Both fractions are unchanged. |
+| `SyncInterceptor`, `BackfillFaults` | A rule that withholds old entries also withholds whole runs. | Otherwise no run would stay remote. |
+| `PackedEntriesTest` | It is `EntryBlocksTest`, with the same cases. | The message's encoding changed. |
+| `BackupCommandTest` | Its set-up takes two earlier backups. The case with Go also needs the zstd package. | New cases extend them. |

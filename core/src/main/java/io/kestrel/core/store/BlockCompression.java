@@ -15,7 +15,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 /** Zstandard, for one block of entries at a time. Thread-safe. */
 @SuppressWarnings("restricted") // The launcher enables native access.
 final class BlockCompression {
-  /** Level 1 saves 8% more, and decompresses half as fast; see journal/backfill-rate.md. */
+  /** Level 1 saves 8% more, and decompresses half as fast; see journal/compressed-backfill.md. */
   private static final int LEVEL = -1;
 
   // Creating a context costs more than a block. There are at most as many as concurrent calls.

@@ -1,0 +1,59 @@
+# Compressed blocks and fetched ID runs
+
+The goal is 300 MB/s of uncompressed history at 40,000 transfers/s, indexes included, for at most 10% of the p99. **No run below shows that.** All ran on a machine with a load average of 130 to 200, where only CPU seconds are comparable.
+`workloads/backfill.toml` is the measurement for a quiet one.
+
+## Compression
+
+One preloaded segment of 90-byte entries, in blocks of 128, by the thread's CPU time. One run of eight passes each.
+
+| zstd level | bytes per entry | compression, MB/s | decompression, MB/s | both with a new context per block |
+| --- | --- | --- | --- | --- |
+| 3 | 50.8 | 189 | 569 | 97, 239 |
+| 1 | 51.6 | 267 | 609 | 134, 255 |
+| **-1** | 56.2 | 384 | 1,169 | 172, 368 |
+| -7 | 61.6 | 439 | 1,418 | 200, 410 |
+
+A joiner decompresses each block twice, once on the balance index's single thread, so decompression decided. We had guessed that a context costs 3 µs. It costs more than its block, so contexts are pooled.
+
+| who compresses | verdict |
+| --- | --- |
+| Every replica, as it executes | Rejected: 0.24 µs per transfer at every replica, by calculation, on the path that limits the throughput. |
+| The source, for each transfer of the block | Rejected: the same work at every join, and no saving of disk. |
+| **The source of a block's first copy** | The joiner stores what it received, and later copies need no compression. Entries that a replica executed stay uncompressed on its own disk. |
+
+Files, messages, backups and archives share one block encoding. A segment's identity is its Merkle root, since zstd's output may change between versions.
+A response is 8,192 entries, not a whole segment: 16 segments in flight would be 60 MB of heap, and a slow link would exceed its timeout.
+
+## ID runs
+
+A joiner fetches each certified run that it mostly lacks, from its own region, and checks each partition against the certified hash. That took a tenth of its workers' Java samples, about 0.1 µs per entry.
+[Building](id-runs.md#cost-per-id) costs 0.2 to 0.5 µs and another read of the entries. The price is 27 bytes per entry on the link, which nearly cancels the 34 that compression saves.
+
+## Runs
+
+Four voters and one joiner, 20 million entries (1.8 GB), one run per row unless it has several times. The time is from `backfill_started` until the joiner reports itself complete, which excludes the balance index.
+
+| build | cores | transfers/s | time | note |
+| --- | --- | --- | --- | --- |
+| `459bd68c`, before | 11 | 5,000 | 21 s | |
+| `542a3c7a` | 11 | 5,000 | 32 s | The throttle was at or near its floor for 20 s. |
+| `459bd68c` | 3 | 500 | over 45 s | |
+| `d37d3e32` | 3 | 500 | 31, 36, 37 s | Throttled in 1 and 4 ticks; the third run was profiled. |
+
+The builds differ in much else, such as the batch interval, and the runs did not alternate. The joiner's `entries/` took 1.1 GB instead of 1.8.
+
+**The first new build was slower.** The throttle compared each tick's mean delay with the lowest of the last 300 to 600. With one or two cuts per tick, jitter alone exceeded its 15 ms.
+It now smooths the delay and tolerates the measured jitter, up to 50 ms. A backfill that adds only jitter is therefore throttled less, and its effect on the p99 is not measured.
+
+The joiner's workers used 24 to 25 CPU-seconds, or 1.2 µs per entry, with the balance index two-thirds done. Of their Java samples, hashing had 45%, the balance index 24%, and decompression 17%, which overlaps the index.
+So 300 MB/s needs over 4 such cores, and the balance index's one thread is at or beyond its limit there. It now indexes 64 pages per task and copies whole blocks; neither change was timed alone.
+
+## What went wrong
+
+The first reader of sealed segments checked a long block's CRC before allocating it. A forger can compute that, and make it allocate 512 MB. It now hashes such a block entry by entry first.
+
+## Next
+
+- Fetch the balance index from f + 1 voters, as a region with an archive does. That removes the serial step and the second decompression.
+- The throttle needs 6 s to open, after each installed snapshot.
