@@ -27,6 +27,13 @@ Three checks look back at old entries.
 
 The entries after the last run are read again, not stored. That also shows that the source continues the audited ledger.
 
+## Measurements
+
+[The manual](../docs/backups.md#speed) has the result of one run of 38 days, at commit `542a3c7a`. Its CPU time follows the number of ID runs, not the ledger's size:
+30 to 36 s on days 2 to 9, up to 47 s just before the first final merge, 59 s on the day of that merge, and 24 s two days later. So two single days can differ by a factor of 2.5.
+Elapsed times of the early days are not comparable, since other work took most of the cores. At three transfers per signature, signatures would dominate and hide the differences.
+A live audit with a state directory was not run, and neither was a backup with many epochs.
+
 ## What went wrong
 
 - A duplicate of an old key was a false finding: only new keys were looked up in the runs. The first test that compared an incremental report with a full one found it.
