@@ -157,7 +157,7 @@ class GatewayTest {
     assertReply(
         gateway.sendGet("/v1/feed?from=1000000"),
         200,
-        "{\"entries\":[],\"next_position\":1000000}");
+        "{\"entries\":[],\"next_position\":1000000,\"recovery_count\":0}");
     assertThat(readFeed(gateway, start, ids.size())).isEqualTo(fromStart);
   }
 
@@ -290,7 +290,8 @@ class GatewayTest {
         "split it");
     assertReply(gateway.sendPost("/v1/batches", formatBatch(List.of(id, id))), 400, "transfers[1]");
     assertReply(gateway.sendGet("/v1/transfers"), 405, "expected POST");
-    assertReply(gateway.sendGet("/v1/feed?form=3"), 400, "[from, count, wait_seconds]");
+    assertReply(
+        gateway.sendGet("/v1/feed?form=3"), 400, "[from, count, wait_seconds, recovery_count]");
     assertReply(gateway.sendGet("/v1/feed?count=0"), 400, "from 1 to 4096");
     assertReply(gateway.sendGet("/v1/transfers/" + id), 404, "not_recorded");
   }
