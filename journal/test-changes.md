@@ -136,7 +136,7 @@ A third model-run review read the modified and deleted test lines from 459bd68c 
 | `RefusalTest` | The throttled bank now starts migrated, which skips the history check. | **Weakened:** an older bank passed this test before. [That regression](bugs/history-check-blocks-queue.md) has an expected failure. |
 | `CurrentReadTest`, latency | A read under load may take 400 ms instead of 20. Idle and remote cases are new. | **Weakened** by design: a read now waits for a batch. No deadline of the promises names it. |
 | `CurrentReadTest`, answers; `FreshnessTest` | A head must include a certified batch and other regions' receipts. Undrained statements are stale. | Stricter |
-| `ApiProgressTest` | Two cases on restarted voters went with the lease. The locked batch is checked once, not each millisecond. | **Weakened:** no case of this class asks a restarted voter. |
+| `ApiProgressTest` | Two cases on restarted voters went with the lease. The locked batch is checked once, not each millisecond. | **Weakened:** no case of this class asked a restarted voter. `signsNothingAfterARestartUntilItHasCaughtUp` now does. |
 | `UetrOnlyResendTest` | An ambiguous resend exits with 1, not 2. Its batch gets 200, not 400. | As strict for the commands. **Weakened** for the batch, which checks neither element's status, and for the cancelled UETR, whose message need only name the old ID. |
 | The gateway's `PaymentIdentityTest` | The cases of a UUID without hyphens moved to `UetrOnlyResendTest`, where an expected failure passes. | As strict; they now use a bank that 0.1.0 could have served. |
 | `IdleCoresTest`, `CoordinatorBundlingTest`, `CoreContentionTest`, `SubmissionTest` | The cases of the mode for idle cores are gone, or follow the batch interval. | Accepted; that mode was removed. |

@@ -8,6 +8,8 @@ import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.receipt.FrameBytes;
+import io.kestrel.protocol.receipt.ProgressStatement;
+import io.kestrel.protocol.runtime.Cancellable;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -45,12 +47,33 @@ final class ApiProgressTest extends ApiScenario {
     settleTransfer(createTransfer(1, 5));
     FrameClient reader = connect(HOME, 2).authenticateBank(0);
     assertThat(confirmProgress(reader).hasStatement()).isTrue();
-    List<Host> hosts = simulation.getReplicas().stream().map(SimulatedReplica::getHost).toList();
-    simulation
-        .getLinks()
-        .cutLinks((from, to) -> hosts.contains(from) && to.equals(voter.getHost()));
+    var _ = cutFromPeers();
 
     assertThat(confirmProgress(reader).getFailure().getCode()).isEqualTo(ErrorCode.BEHIND);
+  }
+
+  @Test
+  void signsNothingAfterARestartUntilItHasCaughtUp() {
+    settleTransfer(createTransfer(1, 5));
+    long receiptSize = voter.getReplica().getLedger().getSize();
+    Cancellable partition = cutFromPeers();
+    voter.losePower();
+    voter.start();
+    simulation.runFor(Duration.ofSeconds(3));
+    FrameClient reader = connect(HOME, 2).authenticateBank(0);
+
+    assertThat(confirmProgress(reader).getFailure().getCode()).isEqualTo(ErrorCode.BEHIND);
+
+    partition.cancel();
+    simulation.runFor(Duration.ofSeconds(5));
+    ServerFrame reply = confirmProgress(reader);
+    assertThat(reader.verifyStatement(reply.getStatement(), ProgressStatement::decode).ledgerSize())
+        .isGreaterThanOrEqualTo(receiptSize);
+  }
+
+  private Cancellable cutFromPeers() {
+    List<Host> peers = simulation.getReplicas().stream().map(SimulatedReplica::getHost).toList();
+    return simulation.getLinks().cutLinks((from, to) -> peers.contains(from) && to.equals(voter.getHost()));
   }
 
   private static ServerFrame confirmProgress(FrameClient reader) {
