@@ -142,7 +142,8 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
       pendingBytes += frameBytes;
       totalBytes = pendingBytes;
       isWriteDue = pendingBytes >= writeThresholdBytes;
-      if (LogAddress.getFileOffset(group.getEndAddress()) >= rotationOffset) {
+      // A rotation inside a group would cost a second sync, so the group may extend its file.
+      if (LogAddress.getFileOffset(group.getEndAddress()) >= 2 * rotationOffset) {
         closeGroup(group);
       }
     }

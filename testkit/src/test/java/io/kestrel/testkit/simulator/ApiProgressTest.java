@@ -73,7 +73,9 @@ final class ApiProgressTest extends ApiScenario {
 
   private Cancellable cutFromPeers() {
     List<Host> peers = simulation.getReplicas().stream().map(SimulatedReplica::getHost).toList();
-    return simulation.getLinks().cutLinks((from, to) -> peers.contains(from) && to.equals(voter.getHost()));
+    return simulation
+        .getLinks()
+        .cutLinks((from, to) -> peers.contains(from) && to.equals(voter.getHost()));
   }
 
   private static ServerFrame confirmProgress(FrameClient reader) {
