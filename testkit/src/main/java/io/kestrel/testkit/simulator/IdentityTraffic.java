@@ -15,6 +15,7 @@ import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKind;
+import io.kestrel.protocol.transfer.UetrLinks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -204,6 +205,15 @@ public final class IdentityTraffic {
 
   private void checkCall(
       BankClient client, Payment payment, Transfer form, CompletableFuture<Outcome> call) {
+    // The SDK signs this if the UETR was first added with other content.
+    UUID correctionId = UetrLinks.deriveCorrectionId(payment.transfer.id());
+    simulation
+        .getBanks()
+        .recordSigned(
+            createForm(form, correctionId, form.amount())
+                .withAlternateId(payment.transfer.alternateId()));
+    paymentsByKey.put(correctionId, payment);
+    answeredKeys.add(correctionId);
     openCallCount++;
     simulation
         .getBanks()
