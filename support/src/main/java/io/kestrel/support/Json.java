@@ -2,6 +2,7 @@ package io.kestrel.support;
 
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.directory.AgentId;
 import java.nio.file.Path;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
@@ -27,6 +28,7 @@ public final class Json {
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .addModule(
               new SimpleModule()
+                  .addSerializer(AgentId.class, ToStringSerializer.instance)
                   .addSerializer(Hash.class, ToStringSerializer.instance)
                   .addSerializer(PublicKey.class, ToStringSerializer.instance)
                   .addSerializer(Path.class, ToStringSerializer.instance))
