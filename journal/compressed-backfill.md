@@ -1,7 +1,11 @@
 # Compressed blocks and fetched ID runs
 
-The goal is 300 MB/s of uncompressed history at 40,000 transfers/s, indexes included, for at most 10% of the p99. **No run below shows that.** All ran on a machine with a load average of 130 to 200, where only CPU seconds are comparable.
-`workloads/backfill.toml` is the measurement for a quiet one.
+The goal is 300 MB/s of uncompressed history at 40,000 transfers/s, indexes included, for at most 10% of the p99. **Both parts are missed.**
+
+One run of `workloads/backfill.toml` at `205d10bb`, on a quiet machine of 32 cores, moved 7.3 GB in 75.5 s: 97 MB/s, with the throttle reaching its floor. The seconds' p99 rose from 400-900 ms to as much as 1,860 ms,
+and Singapore refused 4% of its transfers. All 39 replicas shared one disk, and a log sync took 32 ms. The disk is the suspect, but there is no control run without the joiner, with the earlier code, or with separate disks.
+
+The runs below were on a machine with a load average of 130 to 200, where only CPU seconds are comparable.
 
 ## Compression
 
@@ -44,7 +48,7 @@ Four voters and one joiner, 20 million entries (1.8 GB), one run per row unless 
 The builds differ in much else, such as the batch interval, and the runs did not alternate. The joiner's `entries/` took 1.1 GB instead of 1.8.
 
 **The first new build was slower.** The throttle compared each tick's mean delay with the lowest of the last 300 to 600. With one or two cuts per tick, jitter alone exceeded its 15 ms.
-It now smooths the delay and tolerates the measured jitter, up to 50 ms. A backfill that adds only jitter is therefore throttled less, and its effect on the p99 is not measured.
+It now smooths the delay and tolerates the measured jitter, up to 50 ms. A backfill that adds only jitter is therefore throttled less, which may have contributed to the p99 above.
 
 The joiner's workers used 24 to 25 CPU-seconds, or 1.2 µs per entry, with the balance index two-thirds done. Of their Java samples, hashing had 45%, the balance index 24%, and decompression 17%, which overlaps the index.
 So 300 MB/s needs over 4 such cores, and the balance index's one thread is at or beyond its limit there. It now indexes 64 pages per task and copies whole blocks; neither change was timed alone.
@@ -55,5 +59,6 @@ The first reader of sealed segments checked a long block's CRC before allocating
 
 ## Next
 
+- Run those controls. Make the throttle yield to the log's sync time too, and lower its floor, which now counts compressed bytes.
 - Fetch the balance index from f + 1 voters, as a region with an archive does. That removes the serial step and the second decompression.
 - The throttle needs 6 s to open, after each installed snapshot.
