@@ -1,6 +1,5 @@
 package io.kestrel.command;
 
-
 import io.kestrel.client.BankClient;
 import io.kestrel.client.BankIdentity;
 import io.kestrel.client.Outcome;

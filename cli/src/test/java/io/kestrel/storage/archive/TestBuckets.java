@@ -1,6 +1,5 @@
 package io.kestrel.storage.archive;
 
-
 import io.kestrel.protocol.command.ArchiveLocation;
 import java.io.IOException;
 import java.net.URI;
