@@ -33,6 +33,19 @@ at 274 and 533 transfers per signature. Each ran once. The figures are ns per *o
 | A backlog makes batches of up to 2.5 MiB. With 1 MiB, Frankfurt's share of 600,000/s needed agreements under 43 ms. | Calculated, not timed. |
 | Each replica delays the building of an ID run by its own share of the next range, 4 s at most. A run takes about 0.1 s of CPU, and 38 replicas on one machine began it in the same cut. | Calculated, not timed. |
 
+## Result
+
+**The aim is missed.** `capacity-local.toml` with 25 s measured, commit `205d10bb`, one machine of 32 cores, one run each.
+
+| data on | offered per s | result |
+| --- | --- | --- |
+| tmpfs | 300,000 | All saved, p99 358 ms. An earlier run on a contended host refused 12%. |
+| tmpfs | 450,000 | A p99 of 355 to 480 ms for 12 s, then refusals; 411,000/s saved. The cause is unknown. |
+| one real disk | 300,000 | 227,000/s saved. Syncs reached 950 ms, and the replica thread stalled for 930 ms. |
+
+We had budgeted only CPU, but the disk binds first. A replica writes about 230 bytes per transfer, so twelve need 0.85 GB/s at 300,000/s and 1.7 GB/s at the aim. Each transfer is written to the log, a segment and an ID run.
+Untested guesses for the second row: the first full collection, a pause of the banks' process, or the pool's limit of 131,072 transfers, beyond which a leader drops forwarded requests.
+
 ## Not built
 
 - **A payload hash over the hashes of bundles.** We had guessed that hashing makes an agreement grow with its batch. One pass over a payload costs about 50 ns per transfer, or 0.7 ms per MiB. A follower makes two, and the leader made three, now two.
@@ -47,3 +60,12 @@ at 274 and 533 transfers per signature. Each ran once. The figures are ns per *o
 
 At 43,000 saved transfers/s a connection's thread took about 7 µs per transfer, and the collector 6. The runner now opens a connection per 70,000/s instead of 160,000/s.
 Its pauses follow the transfers in flight: 6 to 21 ms with 5,500, and 200 to 530 ms in an overloaded run. A young generation of 2 GiB, with G1 or the parallel collector, only made them rarer.
+
+## Tests that changed
+
+| test | change |
+| --- | --- |
+| `FalseBundleAttestationTest`, and the cases of shared verification in three other classes | Deleted with the feature. |
+| `RequestPoolTest` | A listener gets only the recorded keys. One case finishes several groups of checks, and one wait follows the default batch interval. |
+| the mutation "too few attestations" | With one checker, the forgery is now certified, so the ledger's check reports it first. |
+| `ReturningVoterTest.leaderWithAGapKeepsOrdering…` | Its request no longer reached the leader, so no leader was replaced. It now kills the voter after the admission. The old order is a second case, which accepts a refusal of an unrecorded transfer. |

@@ -131,6 +131,32 @@ class ReturningVoterTest extends MembershipScenario {
   }
 
   @Test
+  void transferThatNoQuorumCanCheckStopsNoOtherRegionAndEndsWithAnOutcome() {
+    startNetwork(4, 4);
+    List<SimulatedReplica> followers = listFollowers(FRANKFURT);
+    createIndexGap(followers.get(0));
+    createIndexGap(followers.get(1));
+
+    followers.getLast().kill();
+    Transfer transfer = simulation.getBanks().createTransfer(BANK_ID);
+    simulation.getBanks().recordSigned(transfer);
+    var bank = simulation.getBanks().getClient(BANK_ID);
+    var call = bank.submit(transfer);
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertOtherRegionCommits();
+    followers.getLast().start();
+    Outcome outcome = simulation.await("the outcome", call, TIMEOUT);
+    assertThat(outcome).isInstanceOfAny(Outcome.Saved.class, Outcome.Refused.class);
+    assertThat(
+            simulation
+                .await("a look-up", bank.findTransfer(transfer.id()), TIMEOUT)
+                .value()
+                .isPresent())
+        .isEqualTo(outcome instanceof Outcome.Saved);
+  }
+
+  @Test
   void leaderWithAGapKeepsOrderingWhileNoQuorumCanCheckAnAdmittedRequest() {
     startNetwork(4, 4);
     List<SimulatedReplica> followers = listFollowers(FRANKFURT);
