@@ -127,7 +127,7 @@ A second model-run review read these later changes. It judged the first two **we
 | `claimIsNeverAnOutcome` | It uses a `conflict` claim. | It had asserted [a bug](bugs/interrupted-claim-burns-payment.md). |
 
 Both weakened tests were then restored. `ThinLinkTest` has the simulator's ranges again, since `IndexView` now updates its runs incrementally. Seed 5 of `FailoverDeadlineTest` passes after [a fix](fast-failover.md).
-`ExchangeSimulationTest.replacingEveryFollowerInterruptsNoStream` allows one batch interval of 10 ms. It failed by 6 ms once the default became 20 ms, and now sets 10 ms itself. Seed and limit are unchanged. Not checked by a second reader.
+`ExchangeSimulationTest.replacingEveryFollowerInterruptsNoStream` allows one batch interval of 10 ms. It failed by 6 ms once the default became 20 ms, and first only set 10 ms itself. A model-run review judged that **weakened**, so it now runs at both intervals, with one interval as each limit.
 
 A third model-run review read the modified and deleted test lines from 459bd68c to ec3086a3. It had written none of them.
 

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What slow regions, thin links and changes of relays cost the other regions, on virtual time. */
 class ExchangeSimulationTest {
@@ -150,12 +151,13 @@ class ExchangeSimulationTest {
     assertLatencies(actualMillis, normalMillis, MAX_JITTER_MILLIS, List.of(0, 1));
   }
 
-  @Test
-  void replacingEveryFollowerInterruptsNoStream() {
+  @ParameterizedTest
+  @ValueSource(longs = {10, 20})
+  void replacingEveryFollowerInterruptsNoStream(long intervalMillis) {
     ExchangeScenario scenario =
         new ExchangeScenario(
             SimulationSettings.create(1, 4, 4, 4)
-                .withBatchInterval(Duration.ofMillis(MAX_JITTER_MILLIS)));
+                .withBatchInterval(Duration.ofMillis(intervalMillis)));
     Simulation simulation = scenario.simulation;
     long[] normalMillis = scenario.measureMaxLatencies(PHASE);
 
@@ -169,7 +171,7 @@ class ExchangeSimulationTest {
 
       assertThat(simulation.getReplicas(0).get(index).isRunning()).isFalse();
       assertThat(simulation.getReplicas(1).get(index).isRunning()).isFalse();
-      assertLatencies(actualMillis, normalMillis, MAX_JITTER_MILLIS, List.of(0, 1, 2));
+      assertLatencies(actualMillis, normalMillis, intervalMillis, List.of(0, 1, 2));
     }
   }
 
