@@ -10,6 +10,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Why the agreement engine is our own](own-agreement-engine.md)
 - [Who collects the votes](vote-routing.md)
 - [Spending idle cores on fewer message delays](idle-cores.md)
+- [Pacing by CPU pressure](pacing.md)
 - [The tail at peak](tail-at-peak.md)
 - [Accepting a cut by votes](acceptance-votes.md)
 - [Overlapping heights, syncs and links](overlapping-steps.md)

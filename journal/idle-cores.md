@@ -1,5 +1,7 @@
 # Spending idle cores on fewer message delays
 
+Release 0.4.0 [removed this mode](pacing.md).
+
 **Problem.** The floor of a receipt is 250 ms, and the median was 73 ms above it. Every constant of the path inside a region had been fitted to 38 JVMs
 on one machine, where a core is the scarce resource. On a machine of its own a replica leaves half of its cores idle, and a message delay is what costs.
 

@@ -84,3 +84,18 @@ that had been escalated. It would have let a liar hold a bank to eight requests 
 The spike of 2 to 3 s that was measured earlier did not recur on reserved cores, even on the old code. That run shared its cores with tests, so a stall
 left a backlog that there was no CPU for. Two things added to such a backlog, by reading: the SDK sent every request again after 750 ms, and its window did not limit new ones during
 a stall. Both are now bounded. The restarted replica's catch-up raised the p99 by 50 to 80 ms for about 3 s.
+
+## Large requests
+
+Eight replicas and their banks were offered 120,000 transfers/s in requests of about 800, on 11 cores of a very busy machine. They saved 63,000 a second. The banks' process fell 12 s behind, and about 800 submissions had no outcome. That is one run.
+
+| cause | evidence | change |
+| --- | --- | --- |
+| A retry at `maxOutstandingTransfers` cannot be refused, so it ended as unknown at once. | By reading; earlier runs lost mostly retries. | It may exceed the limit by half. |
+| A refusal looks its ID up among the sent IDs, up to three times. Each look-up validated two pages of every run, under the lock that sending needs. | 53% of the process's Java samples. | Runs on the heap are not validated, a page is checked once, the search interpolates, and it runs outside the lock. |
+| One duplicate sent a whole request's receipt through the general path. | 8% of those samples. | Each entry is matched by its bytes. |
+| The smallest window of 256 requests held 262,144 transfers, more than the pool. | By reading. | A request counts once more for every 32 transfers. |
+
+The weight at first also delayed the small banks of a shared connection: 3 of 20 seeds of `BackPressureDeadlineTest` failed, with up to 1,058 ms. A small request now needs only a free count.
+
+These changes were not timed, neither singly nor together. So it is not shown that 80% of the capacity is saved at three times the load with large requests.

@@ -2,4 +2,42 @@
 
 **Problem.** Rounds of batches took 14 of 23 cores at 40,000 transfers/s. The pacer lengthened the interval only once agreements were slow, and a mode for idle cores spent every saving on redundant work.
 
-**Decision.** The interval is proportional to the median of the voters' waits for a core, between 20 and 100 ms. The mode for idle cores is deleted, and acceptance by votes is a setting.
+## Decision
+
+Each voter measures how long its replica thread waits for a core, divided by how long it runs. It adds that to its health report. The interval is 20 ms times the region's median pressure over 0.3, and at most 100 ms.
+The law has no state but an average over about two seconds. Bundles leave every third of the interval, and the SDK lingers for half of it. A full batch leaves at once, and is exempt from the voters' rate limit.
+
+The mode for idle cores is deleted: broadcast votes, redundant checks, the spreading of small bundles, and the shorter linger. Acceptance by votes became the setting `acceptance_votes`.
+
+| option | result |
+| --- | --- |
+| A second median, over the regions | Not built. A lying leader could falsify a value in its headers, and reports from all remote voters need a connection to each. Other regions follow the cuts anyway, and `PacingTest` shows that liars and a slow region lower nobody's rate. A slow coordinator does lengthen all regions' waits. |
+| A floor of 50 ms | Not chosen. The promised deadlines of 350 and 380 ms would have almost no room, by arithmetic. |
+| Each region's batch timed to arrive just before a cut | Not built. A region's batch is also its acceptance, so the wait only moves to the other side of the cut. With acceptance by votes we calculate 10 to 15 ms at p99, since the margin must cover the jitter of two agreements. |
+| No use of the event loop's lag | Done only in the pacer, where it may have been a mistake; see below. The timeouts and the exchange still use it. |
+
+## Measurements
+
+`peak.toml`, cut to 30 + 45 s with one replacement, on one machine. These are single runs, and the later commit has other gains too.
+
+| commit | cores | setting | worst p50 / p99, ms | replicas' CPU, s |
+| --- | --- | --- | --- | --- |
+| `ec3086a3` | 32, on a contended host | stretches from a pressure of 0.6 | 423 / 754 | 1,963 |
+| `ec3086a3` | 32 | the same, with `acceptance_votes` | 391 / 616 | 2,013 |
+| `ec3086a3` | 12 | stretches from 0.6 | 1,291 / 2,726 | 944, saturated |
+| `542a3c7a` | 32 | `batch_interval_ms = 50` | 374 / 939 | 1,427 |
+
+The goals were 17 cores and a p99 of 360 ms on 32 cores, and 500 ms on 12. **These runs miss all three.** The first row used 26 cores, so the law now stretches from 0.3.
+On 12 cores there were only about 7 rounds a second, or an eighth of a replica's time. The rest is work per transfer, cold code and the base cost, which no interval removes.
+
+The parts of the mode for idle cores were not timed one by one. Our attempt ran beside other work at a load average of 190, and its results were noise. An earlier experiment put the whole mode at 29% of the CPU.
+The first two rows do not show that acceptance by votes is worth turning off; that needs alternating runs.
+
+## Wrong guesses
+
+- We expected a pressure of 0.6 at about 70% utilization to be early enough. It rises only near saturation.
+- We removed the rule that a replica whose timers are late by L waits 2 L, up to 375 ms. `smoke.toml` on 3 saturated cores then had refusals in 2 of 6 runs, against 0 of 2 before, and `lost-disks.toml` collapsed once on a very busy machine. The cause is not proved, and the rule is not back. With it, `CpuShortageTest` and `SlowRegionTest` pass; the next step is to time both variants on 3 cores.
+- Doubling the floor doubled the followers' wait for a due proposal, and one seed missed the deadline for a silent leader by 31 ms. That wait now follows the current interval.
+- With syncs of 100 ms, one seed missed its deadline of 1.1 s. We blamed the wait for a cut. A trace showed a round with two syncs every 600 ms: a commit group that crossed the end of a log file. Rotating between groups took 20 seeds from 957–1,109 ms to 816–820 ms.
+  The simulator's files have 32 KiB, so a real replica meets this far less often.
+- In an idle network that had just started, a lost coordinator took 3.1 s to replace. Each region waited for the other's imports as evidence of a majority, and those waited for heartbeats. An overdue chain now has heartbeats of 250 ms until the ordering timeout.
