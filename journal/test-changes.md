@@ -160,3 +160,23 @@ These were not checked by a second reader.
 | `SyncInterceptor`, `BackfillFaults` | A rule that withholds old entries also withholds whole runs. | Otherwise no run would stay remote. |
 | `PackedEntriesTest` | It is `EntryBlocksTest`, with the same cases. | The message's encoding changed. |
 | `BackupCommandTest` | Its set-up takes two earlier backups. The case with Go also needs the zstd package. | New cases extend them. |
+
+### The fourth review
+
+A model-run review read the modified and deleted test lines from ec3086a3 to 310def29, which include those above that had no second reader. It had written none of them, and ran none.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `ReturningVoterTest.leaderWithAGap…` | After a failure, the traffic drains and the leader admits the request before the kill. | **Weakened**, then restored in part: a second case has the former order. It accepts an unrecorded refusal, and requires no change of leader. |
+| `ExchangeSimulationTest.replacingEveryFollower…` | After a failure, it ran only with a batch interval of 10 ms. | **Weakened**, then restored: it runs with 10 and 20 ms, and allows one interval in each. |
+| `PeerMessageFuzzTest` | After a failure, retained links have their own limit of 3 MiB. | **Weaker** for the total, and stricter for all other memory. |
+| `DurableStateTest` | After a failure, the transfer follows the first snapshot. | Accepted; it tests the checker, and needs the log to have the only copy. |
+| `AcceptanceVoteTest` | The coordinator's interval is 40 ms, not 20. | Accepted; it is still twice the default. |
+| `JoinProcessTest`, `RequestPoolTest` | Sizes are compressed sizes. A delay is still 0.7 intervals, and an answer lists only recorded keys. | As strict |
+| `FalseBundleAttestationTest`, two mutants, and cases of `RequestPoolTest`, `BankSignatureCheckTest` and `AgreementDelayTest` | Deleted | Accepted; attestations of bundles were removed. The mutant with too few attestations of a batch remains. |
+| `ArchiveMutations` | The mutant that ignored all held sizes ignores only those of other regions. | Accepted; it is harder to detect. |
+| `SettlementMutations`, `MutationCatalog` | Two mutants may fail with another message. | Accepted; each still names the broken rule. |
+| `checker/accounts.py` | A failed commit or rejection links to the payer's statement if the payer's bank submitted it. | Accepted; the checker contradicted [the rules](../docs/ledger.md#statements-and-feeds), and rejected a correct run. |
+| `HandoverTest`, `FalseSettlementRepliesTest`, `ArchiveFaults`, `SyncInterceptor`, `BackfillFaults` | Both learners lose their commands, lies start during a read, archives are slow, and runs are withheld. | As strict or stricter |
+| `DeferredVerificationTest`, `RegionReturnTest`, `PaymentIdentityTest` | An expected failure must pass. | Stricter |
+| `FileStorageTest`, `EntryChecker`, `ThinLinkTest`, `ApiProgressTest` | Checks that earlier reviews found weakened are back. | Stricter |
