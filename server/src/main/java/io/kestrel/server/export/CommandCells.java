@@ -1,10 +1,13 @@
 package io.kestrel.server.export;
 
+import java.util.regex.Pattern;
+import java.nio.charset.StandardCharsets;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.support.Json;
+import java.net.URLEncoder;
 import java.util.Locale;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -14,6 +17,8 @@ import tools.jackson.databind.JsonNode;
 public final class CommandCells {
   static final String HEADER = ",scope,command_hash,expiry_ms,signers,operations";
   static final String EMPTY_CELLS = ",,,,,";
+
+  private static final Pattern UNSAFE_CHARACTER = Pattern.compile("[^ -~]|[,\"]");
 
   private CommandCells() {}
 
@@ -60,6 +65,11 @@ public final class CommandCells {
             .valueStream()
             .map(CommandCells::formatValue)
             .collect(Collectors.joining(" ", "[", "]"))
-        : value.asString();
+        : escapeText(value.asString());
+  }
+
+  /** An operator or a lying voter chooses the text of an archive's location or version. */
+  private static String escapeText(String text) {
+    return UNSAFE_CHARACTER.matcher(text).replaceAll(match -> URLEncoder.encode(match.group(), StandardCharsets.UTF_8));
   }
 }
