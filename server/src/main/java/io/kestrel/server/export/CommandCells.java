@@ -1,15 +1,15 @@
 package io.kestrel.server.export;
 
-import java.util.regex.Pattern;
-import java.nio.charset.StandardCharsets;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.support.Json;
 import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
@@ -70,6 +70,8 @@ public final class CommandCells {
 
   /** An operator or a lying voter chooses the text of an archive's location or version. */
   private static String escapeText(String text) {
-    return UNSAFE_CHARACTER.matcher(text).replaceAll(match -> URLEncoder.encode(match.group(), StandardCharsets.UTF_8));
+    return UNSAFE_CHARACTER
+        .matcher(text)
+        .replaceAll(match -> URLEncoder.encode(match.group(), StandardCharsets.UTF_8));
   }
 }

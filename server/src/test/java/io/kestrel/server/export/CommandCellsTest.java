@@ -50,7 +50,9 @@ class CommandCellsTest {
   @Test
   void textOfAnOperationAddsNoCellOrRow() {
     ArchivedRange range = new ArchivedRange(0, 1, Hash.ZERO, "a,\"b\n");
-    Operation operation = new ReplicaOperation.CertifyHistory(new HistoryStatement(0, 0, 0, range, Hash.ZERO), new SignatureSet(List.of()));
+    Operation operation =
+        new ReplicaOperation.CertifyHistory(
+            new HistoryStatement(0, 0, 0, range, Hash.ZERO), new SignatureSet(List.of()));
 
     assertThat(CommandCells.formatOperation(operation)).contains("catalog_version=a%2C%22b%0A");
   }

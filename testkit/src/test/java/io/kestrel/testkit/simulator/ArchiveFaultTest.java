@@ -13,17 +13,20 @@ import io.kestrel.protocol.command.HistoryStatement;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.storage.archive.ObjectStores;
 import io.kestrel.testkit.disk.SimulatedObjectStore;
+import io.kestrel.testkit.disk.SimulatedStorage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Archives that are down, wrong, shared or destroyed, and voters that lie about them. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -155,6 +158,48 @@ class ArchiveFaultTest extends ArchiveScenarioSteps {
     waitUntilComplete(joiner);
     switchOff(leaving);
     assertThat(getArchiveStatus(FRANKFURT).problem()).contains("not responded");
+  }
+
+  @Test
+  void backlogOfRetriesOfArchivedEntriesCompletes() {
+    runLayout = SimulatedStorage.SETTINGS.runLayout();
+    assertBacklogOfRetriesCompletes();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Open bug: see journal/archive.md, Not done.",
+      withExceptions = SimulationFailure.class)
+  void backlogOfRetriesOfArchivedIdRunsCompletes() {
+    assertBacklogOfRetriesCompletes();
+  }
+
+  /** The requests expire, so the client looks their IDs up together. */
+  private void assertBacklogOfRetriesCompletes() {
+    startSmallNetwork(4);
+    setNewArchive(FRANKFURT);
+    growLedger(RETAINED_ENTRY_COUNT);
+    simulation.getBanks().stopTraffic();
+    List<CompletableFuture<Outcome>> originals =
+        Stream.generate(() -> simulation.getBanks().submitNew(BANK_ID)).limit(1_500).toList();
+    originals.forEach(this::awaitResult);
+    waitUntilDropped(FRANKFURT, 1_280);
+    simulation.getArchives().setDelay(FRANKFURT, Duration.ofMillis(100));
+
+    List<CompletableFuture<Outcome>> retries = new ArrayList<>();
+    for (CompletableFuture<Outcome> original : originals) {
+      retries.add(
+          simulation
+              .getBanks()
+              .submit(BANK_ID, ((Outcome.Saved) original.join()).receipt().getTransfer()));
+      simulation.runFor(Duration.ofMillis(5));
+    }
+
+    simulation.runUntil(
+        "every retry's outcome",
+        () -> retries.stream().allMatch(CompletableFuture::isDone),
+        Duration.ofMinutes(10));
+    assertThat(retries).allMatch(retry -> retry.join() instanceof Outcome.Saved);
   }
 
   @Test

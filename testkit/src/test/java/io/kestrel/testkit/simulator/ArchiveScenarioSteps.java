@@ -20,11 +20,13 @@ abstract class ArchiveScenarioSteps extends MembershipScenario {
   static final int FINAL_RUN_ENTRY_COUNT = 512;
   static final int BANK_ID = SimulatedBanks.getFirstBankId(FRANKFURT);
 
+  RunLayout runLayout = new RunLayout(2, List.of(5, 7, 9));
+
   /** Starts a network, and returns one of Frankfurt's first transfers. */
   TransferReceipt startSmallNetwork(int... voterCounts) {
     createNetwork(
         settings -> settings.withSnapshotInterval(new SnapshotInterval(200, 2_000)), voterCounts);
-    simulation.setRunLayout(new RunLayout(2, List.of(5, 7, 9)));
+    simulation.setRunLayout(runLayout);
     simulation.start().getBanks().startTraffic(10);
     return Stream.generate(() -> saveTransfer(FRANKFURT))
         .filter(receipt -> receipt.getResult() == ResultCode.OK)
