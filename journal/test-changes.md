@@ -124,6 +124,7 @@ A second model-run review read these later changes. It judged the first two **we
 | `FailoverDeadlineTest` | Seed 5 of the flapping coordinator is expected to fail. | [An open bug](fast-failover.md). |
 | `DurableStateTest` | It submits its transfer after the first snapshot. Seed and assertions are unchanged. | That snapshot's delayed flush had come to cover the transfer, so the log no longer had its only copy. |
 | `DeferredVerificationTest` | A forged fetch follows four outages, the original one included. | With one, the mutant without the check of the parent's hash survived. |
+| `MutationCatalog` | `DeferredBatchesTest` detects the mutant without the check of the parent hash, by calling `addChild` directly. | With four outages, detection still depended on the schedule, and the mutant survived again. |
 | `claimIsNeverAnOutcome` | It uses a `conflict` claim. | It had asserted [a bug](bugs/interrupted-claim-burns-payment.md). |
 
 Both weakened tests were then restored. `ThinLinkTest` has the simulator's ranges again, since `IndexView` now updates its runs incrementally. Seed 5 of `FailoverDeadlineTest` passes after [a fix](fast-failover.md).

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One invocation of a test method that needs no JUnit lifecycle.
  *
- * @param className relative to {@code io.kestrel.testkit}
+ * @param className fully qualified, or relative to {@code io.kestrel.testkit}
  * @param arguments numbers, and enum constants by name
  */
 record Detector(String className, String methodName, List<Object> arguments) {
@@ -21,7 +21,9 @@ record Detector(String className, String methodName, List<Object> arguments) {
 
   /** Runs the test with the classes of {@code loader}, and returns its failure or null. */
   @Nullable Throwable findFailure(ClassLoader loader) throws ReflectiveOperationException {
-    Class<?> testClass = loader.loadClass("io.kestrel.testkit." + className);
+    Class<?> testClass =
+        loader.loadClass(
+            className.startsWith("io.kestrel.") ? className : "io.kestrel.testkit." + className);
     Constructor<?> constructor = testClass.getDeclaredConstructor();
     Method method =
         Stream.of(testClass.getDeclaredMethods())

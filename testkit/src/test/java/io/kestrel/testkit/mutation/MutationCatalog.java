@@ -152,8 +152,9 @@ verify(signing, header.nextConfigurationHash() == null || header.epoch() == 0
             "core.exchange.DeferredBatches",
             "&& header.parentHash().equals(entries.getLast().getHeaderHash())",
             "",
-            forgedFetches,
-            FORK),
+            Detector.create(
+                "io.kestrel.core.exchange.DeferredBatchesTest", "rejectsBatchWithWrongParentHash"),
+            "addChild with a wrong parentHash"),
         new Mutation(
             "worker's result ignored",
             "core.exchange.ChainVerifier",

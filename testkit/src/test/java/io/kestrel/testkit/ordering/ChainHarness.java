@@ -43,7 +43,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** One replica's chains, log and execution, without agreement. Nothing runs until a test asks. */
-final class ChainHarness {
+public final class ChainHarness {
   static final SeededNetwork KEYS = new SeededNetwork(FastSignatureScheme.INSTANCE, 1);
 
   /** The chain store trusts its caller to have verified a certificate. */
@@ -51,7 +51,7 @@ final class ChainHarness {
 
   final ReplicaStorage storage;
   final ReplicaLog log;
-  final ChainStore chains;
+  public final ChainStore chains;
   final Ledger ledger;
   final CutExecutor executor;
   final ImportRules importRules;
@@ -59,7 +59,7 @@ final class ChainHarness {
   private final Deque<Runnable> diskTasks = new ArrayDeque<>();
 
   /** Starts from the genesis, and replays the log on {@code disk}. */
-  ChainHarness(Genesis genesis, int clusterId, SimulatedDisk disk) {
+  public ChainHarness(Genesis genesis, int clusterId, SimulatedDisk disk) {
     RandomGenerator random = new SplittableRandom(clusterId);
     EventQueue events = new EventQueue();
     Scheduler idleScheduler = new SimulatedProcess(events, random, _ -> {});
@@ -89,7 +89,7 @@ final class ChainHarness {
   }
 
   /** Returns a genesis of clusters with four voters each. */
-  static Genesis createGenesis(int clusterCount) {
+  public static Genesis createGenesis(int clusterCount) {
     SequencedMap<String, List<GenesisVoter>> votersByRegion = new LinkedHashMap<>();
     for (int clusterId = 0; clusterId < clusterCount; clusterId++) {
       String region = "region-" + clusterId;
@@ -125,7 +125,7 @@ final class ChainHarness {
     return createChild(parent, imports, merge, payload);
   }
 
-  static Batch createChild(
+  public static Batch createChild(
       BatchHeader parent, ChainHeights imports, MergeFields merge, Payload payload) {
     return Batch.create(
         payload.toBytes(),
