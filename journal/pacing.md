@@ -41,3 +41,17 @@ The first two rows do not show that acceptance by votes is worth turning off; th
 - With syncs of 100 ms, one seed missed its deadline of 1.1 s. We blamed the wait for a cut. A trace showed a round with two syncs every 600 ms: a commit group that crossed the end of a log file. Rotating between groups took 20 seeds from 957–1,109 ms to 816–820 ms.
   The simulator's files have 32 KiB, so a real replica meets this far less often.
 - In an idle network that had just started, a lost coordinator took 3.1 s to replace. Each region waited for the other's imports as evidence of a majority, and those waited for heartbeats. An overdue chain now has heartbeats of 250 ms until the ordering timeout.
+
+## All changes together, on 12 cores
+
+`peak.toml` was cut to 30 s of warm-up and 45 s with one replacement. Its 38 replicas and the banks shared 12 cores and one disk. The runs alternated.
+
+| commit | worst p50, ms | worst p99, ms | replicas' CPU, s |
+| --- | --- | --- | --- |
+| 98dc7eed | 2,168; 1,086; 1,100 | 2% refused; 1,926; 2,033 | 1,009; 943; 937 |
+| 14f2c60b | 540; 572; 1,031 | 984; 1,085; 3% refused | 901; 918; 956 |
+
+Two of three runs halve the latency. The cores are still saturated, and the worst run is no better: Singapore refused 11% of its transfers, for a reason that was not traced.
+
+Two properties of such a machine mislead. A run that is the first on a new virtual machine took 40 to 50 s longer, and usually waited for the host's CPUs.
+And all replicas share the disk: `log_sync` took 9 to 34 ms, while `capacity-local.toml` on tmpfs had under 2 ms.

@@ -99,3 +99,10 @@ On commit `60855cd7`, two of three runs passed on dedicated cores of a busy mach
 On commit `136c5256`, four consecutive runs of the workload on 3 cores passed both checkers. At 22 s it pauses Sydney's leader for 8 s, and the quorum then needs a voter that restarted on an empty disk at 5 s.
 That voter cannot vote before its keys are renewed. In three runs, the renewal followed its report by 5 to 6 s. In the other, its JVM took 7 s to start and it reported at 15.5 s. The pause came before the renewal, and Sydney stalled for 8.2 s.
 The stall of 11.3 s probably had the same cause. We changed nothing.
+
+## Retries of old IDs
+
+A model-run test offered four voters 2,500 transfers/s for 19 s, and 40% more as retries of IDs among 2.2 million preloaded entries. On three cores of an overloaded machine, 33,598 and 57,112 submissions
+had no outcome 60 s later, most of them new transfers. Without the retries, all had one. The cause is unknown.
+
+On three cores of a less busy machine, everything was saved, at a p99 of 376 ms against 2,804 ms for 0.3.0 (one run each). So the collapse needs a shortage of CPU too.
