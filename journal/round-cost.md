@@ -56,6 +56,10 @@ Stripes would cost n² messages and need every peer, or erasure codes. A withhol
 
 Three older defects appeared. A gap on a full link waited 3 s for the transport although a third region had the batches, and that region's own chain waited too; six seeds of `ComplaintTest`'s throttle now stay under 820 ms. A relay's pin expired while the network was idle. And a restarted relay took a backlog for current, because it had just fetched the own batch that the backlog imports.
 
+A relay ended its backup for a returning chain too early: before a new sender's handshakes (814 ms against 400 in `RegionReturnTest`, seed 12), or at that sender's first batch.
+In the second case the stream then stalled for a round trip, probably on a lost TCP segment (401 ms, seed 14). While the chain is returning, the backup now stays for the sender's 3 s of route setup.
+Of 44 seeds (0 to 19, and the even ones to 66), four failed before; now none does, and the highest latency is 336 ms.
+
 ## Not built
 
 | option | why not |

@@ -258,13 +258,15 @@ final class ChainSubscriptions {
         rank == 0 && !roles.isOwnChain() ? context.timing().findLiveCoordinator(chain) : null;
     boolean remote =
         coordinator != null && coordinator.getClusterId() != context.chains().getOwnClusterId();
+    // A new sender's stream can start late or stall during the route setup time.
+    boolean awaitsSetup = chain.isReturning(scheduler.getMonotonicNanos()) && !sender.isSetUp();
     PublicKey source =
-        coordinator != null && remote && sender.isRecovering()
+        coordinator != null && remote && (sender.isRecovering() || awaitsSetup)
             ? roles.selectSender(coordinator.getClusterId(), 0)
             : null;
     if (backup.hasReason(Reason.REGION_ABSENT)) {
       if (!Objects.equals(source, backup.findPeer())
-          || (!sender.isChainBehind() && sender.isDelivering())) {
+          || (!awaitsSetup && !sender.isChainBehind() && sender.isDelivering())) {
         backup.endRoute();
       }
     } else if (scheduler.getMonotonicNanos() - chain.getLastLink().getArrivalNanos()

@@ -80,6 +80,11 @@ final class SenderRoute {
     return timelyCopyNanos > scheduler.getMonotonicNanos() - POLICY.getRenewalNanos();
   }
 
+  /** Returns whether the route setup time has elapsed since the sender's stream started. */
+  boolean isSetUp() {
+    return scheduler.getMonotonicNanos() - startNanos > POLICY.getRouteSetupNanos();
+  }
+
   /** Returns whether the chain has stalled, and its backlog may still be on the link. */
   boolean isRecovering() {
     return scheduler.getMonotonicNanos() < recoveryEndNanos;
@@ -203,7 +208,7 @@ final class SenderRoute {
     // resumed
     // first, and this one's first batches duplicate those that an earlier stream had queued.
     if (sender == null
-        || scheduler.getMonotonicNanos() - startNanos <= POLICY.getRouteSetupNanos()
+        || !isSetUp()
         || isLinkFull()
         || roundTrips.isQueueSuspected(sender)
         || wasRecentlySilent()
