@@ -274,6 +274,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A retired replica waits for regions that were retired after it](bugs/second-retirement-blocks-release.md)
 - [A retirement counted a region that had just failed as live](bugs/retirement-counts-dead-region.md)
 - [A returning region could not join a region that was added during its outage](bugs/returning-region-stranded.md)
+- [A returning region replaces a correct leader](bugs/snapshot-rejects-leaders-imports.md)
 - [A rolling restart made a returned region refuse writes until its backfill ended](bugs/restart-after-return-refuses-writes.md)
 - [A row added to a batch paid another invoice twice](bugs/batch-reference-paid-twice.md)
 - [A saved and extended batch paid an old row again](bugs/batch-saved-and-extended-paid-twice.md)

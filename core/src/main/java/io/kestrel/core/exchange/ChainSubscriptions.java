@@ -258,8 +258,15 @@ final class ChainSubscriptions {
         rank == 0 && !roles.isOwnChain() ? context.timing().findLiveCoordinator(chain) : null;
     boolean remote =
         coordinator != null && coordinator.getClusterId() != context.chains().getOwnClusterId();
-    // A new sender's stream can start late or stall during the route setup time.
-    boolean awaitsSetup = chain.isReturning(scheduler.getMonotonicNanos()) && !sender.isSetUp();
+    // A new sender's stream can start late or stall during the route setup time. If the
+    // coordinator's
+    // chain is returning too, this region was the absent one, and its links carry a backlog.
+    long nowNanos = scheduler.getMonotonicNanos();
+    boolean awaitsSetup =
+        chain.isReturning(nowNanos)
+            && !sender.isSetUp()
+            && coordinator != null
+            && !coordinator.isReturning(nowNanos);
     PublicKey source =
         coordinator != null && remote && (sender.isRecovering() || awaitsSetup)
             ? roles.selectSender(coordinator.getClusterId(), 0)
