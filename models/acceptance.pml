@@ -25,7 +25,7 @@
 #define VOTE_BEFORE_FSYNC               4
 #define VOTE_BEFORE_NONCE               5
 #define LOGGED_CUT_FORGOTTEN            6
-#define BARRIER_KEPT_AFTER_JUMP         7
+#define BARRIER_KEPT_AFTER_INSTALL      7
 #define NONCE_IS_NO_BARRIER             8
 #ifndef MUTATION
 #define MUTATION NO_MUTATION
@@ -133,9 +133,9 @@ init {
        :: R.height == certifiedHeight && R.height < HEIGHT_COUNT && !R.awaitsNonce -> prepareBatch()
        :: HAS_QUORUM(prepareVotes[batch]) -> certifyBatch()
        :: R.height < certifiedHeight -> appendBatch()
-       :: R.height < certifiedHeight ->         /* a jump to a snapshot */
+       :: R.height < certifiedHeight ->         /* a snapshot install */
           R.height++;
-          R.barrierHeight = (MUTATION == BARRIER_KEPT_AFTER_JUMP -> R.barrierHeight : UNKNOWN)
+          R.barrierHeight = (MUTATION == BARRIER_KEPT_AFTER_INSTALL -> R.barrierHeight : UNKNOWN)
        :: R.holdsCut = 1
        :: R.holdsCut && R.height < HEIGHT_COUNT && R.barrierHeight != UNKNOWN &&
           (R.nonceHeight == 0 || MUTATION == VOTE_BEFORE_NONCE) &&

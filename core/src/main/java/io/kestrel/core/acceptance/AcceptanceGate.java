@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 public final class AcceptanceGate implements ChainListener, ExecutionListener {
-  /** A voter that has jumped to a snapshot learns the newest barrier within this many heights. */
+  /** A voter that has installed a snapshot learns the newest barrier within this many heights. */
   private static final int BARRIER_INTERVAL = 256;
 
   private static final long UNKNOWN_HEIGHT = -1;

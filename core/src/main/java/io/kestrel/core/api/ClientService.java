@@ -280,7 +280,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
         scheduler.getMonotonicNanos(),
         (double) pacer.getIntervalNanos() / pacer.getBaseIntervalNanos());
     router.submissions().failExpired(executedTimeMillis);
-    router.submissions().failBarred();
+    router.submissions().failUnauthorized();
     router.feeds().updateSubscriptions();
     sessions.onTick(updateWriteRefusal());
   }

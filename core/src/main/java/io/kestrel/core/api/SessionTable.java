@@ -44,7 +44,7 @@ final class SessionTable {
   private final Environment environment;
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
   private final HolderTable<ClientSession> holders = new HolderTable<>();
-  private final TokenBucket anonymousUselessCallBudget;
+  private final TokenBucket anonymousWastedCallBudget;
   private final StatePusher statePusher;
   private final CallMemory callMemory = new CallMemory();
   private @Nullable String closeReason;
@@ -65,7 +65,7 @@ final class SessionTable {
     this.certifier = certifier;
     this.store = store;
     this.environment = environment;
-    this.anonymousUselessCallBudget = Principal.createUselessCallBudget(environment.scheduler());
+    this.anonymousWastedCallBudget = Principal.createWastedCallBudget(environment.scheduler());
     this.statePusher = new StatePusher(router.state(), environment, sessions, this::removeSession);
   }
 
@@ -189,11 +189,11 @@ final class SessionTable {
       if (frame.hasAuthenticate()) {
         updateHolder(session);
       }
-      int uselessCallCount =
+      int wastedCallCount =
           session.outbox.takeFailureCount()
               + (frame.hasAuthenticate() || frame.hasUnsubscribe() ? 1 : 0);
-      if (uselessCallCount > 0) {
-        getUselessCallBudget().charge(uselessCallCount + frame.getSerializedSize() / 1024);
+      if (wastedCallCount > 0) {
+        getWastedCallBudget().charge(wastedCallCount + frame.getSerializedSize() / 1024);
       }
     }
 
@@ -204,12 +204,12 @@ final class SessionTable {
 
     @Override
     public long getPauseNanos() {
-      return getUselessCallBudget().getDelayNanos();
+      return getWastedCallBudget().getDelayNanos();
     }
 
-    private TokenBucket getUselessCallBudget() {
+    private TokenBucket getWastedCallBudget() {
       Principal holder = session.credentials.findHolder();
-      return holder == null ? anonymousUselessCallBudget : holder.uselessCallBudget;
+      return holder == null ? anonymousWastedCallBudget : holder.wastedCallBudget;
     }
 
     @Override

@@ -66,7 +66,7 @@ public final class PeerDirectory implements ChainListener {
   private static final class Contact {
     Peer peer;
     long responsiveUntilNanos;
-    boolean cold;
+    boolean deprioritized;
 
     Contact(Peer peer, long responsiveUntilNanos) {
       this.peer = peer;
@@ -91,7 +91,7 @@ public final class PeerDirectory implements ChainListener {
     stale |= payload.nextConfiguration() != null;
   }
 
-  /** A jump leaves the chains of clusters that may have lost their access long ago. */
+  /** A snapshot install leaves the chains of clusters that may have lost their access long ago. */
   public void excludeRetiredClusters() {
     excludedClusterIds =
         ledger.getClusters().stream()
@@ -195,10 +195,10 @@ public final class PeerDirectory implements ChainListener {
   }
 
   /** Notes the exchange's verdict on a local replica, which may be this one. */
-  public void recordCold(PublicKey replica, boolean isCold) {
+  public void recordDeprioritized(PublicKey replica, boolean isDeprioritized) {
     Contact contact = contacts.get(replica);
     if (contact != null) {
-      contact.cold = isCold;
+      contact.deprioritized = isDeprioritized;
     }
   }
 
@@ -208,9 +208,9 @@ public final class PeerDirectory implements ChainListener {
   }
 
   /** Returns whether {@code replica} had just started, or lagged behind, at the last status. */
-  public boolean isCold(PublicKey replica) {
+  public boolean isDeprioritized(PublicKey replica) {
     Contact contact = contacts.get(replica);
-    return contact != null && contact.cold;
+    return contact != null && contact.deprioritized;
   }
 
   /** Notes a message from {@code peerKey}, and returns whether that is a known peer. */

@@ -239,16 +239,17 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
     if (directory.isLocalPeer(sender)) {
       clock.recordReport(sender, status.wallClockMillis());
       warmUp.recordUptime(sender, status.uptimeMillis());
-      warmUp.recordDeclaration(sender, status.cold());
+      warmUp.recordDeclaration(sender, status.deprioritized());
       lag.recordHeights(sender, heights);
-      directory.recordCold(sender, warmUp.isCold(sender));
-      directory.recordCold(directory.getIdentityKey(), warmUp.isCold(directory.getIdentityKey()));
+      directory.recordDeprioritized(sender, warmUp.isDeprioritized(sender));
+      directory.recordDeprioritized(
+          directory.getIdentityKey(), warmUp.isDeprioritized(directory.getIdentityKey()));
     }
     if (status.echoNanos() != ExchangeMessage.Status.NO_ECHO) {
       roundTrips.recordEcho(sender, status.echoNanos());
     }
-    if (status.cold()) {
-      followers.values().forEach(follower -> follower.onPeerCold(sender));
+    if (status.deprioritized()) {
+      followers.values().forEach(follower -> follower.onPeerDeprioritized(sender));
       scheduleRouteUpdate();
     }
   }

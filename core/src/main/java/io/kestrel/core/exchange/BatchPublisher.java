@@ -35,10 +35,10 @@ final class BatchPublisher implements ChainListener {
 
   private static final int MAX_FETCH_BYTES = 4 << 20;
   private static final int MAX_BACKLOG_BYTES = 8 << 20;
-  private static final int MAX_BYTES_BEFORE_JUMP = 256 << 10;
+  private static final int MAX_BYTES_BEFORE_SNAPSHOT = 256 << 10;
 
   /** About five seconds at the default interval. */
-  private static final int MIN_JUMP_BATCH_COUNT = 500;
+  private static final int MIN_SNAPSHOT_BATCH_COUNT = 500;
 
   static final int MAX_FETCHES_PER_PEER = 8;
   private static final long LOCAL_STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -100,7 +100,7 @@ final class BatchPublisher implements ChainListener {
             chains.getServedHeights(),
             scheduler.getWallClockMillis(),
             warmUp.getUptimeMillis(),
-            warmUp.isCold(directory.getIdentityKey()),
+            warmUp.isDeprioritized(directory.getIdentityKey()),
             echoNanos)
         .toBytes();
   }
@@ -210,7 +210,8 @@ final class BatchPublisher implements ChainListener {
     }
     List<LoggedBatch> batches = new ArrayList<>();
     long outstandingBytes = 0;
-    int maxBytes = isJumpLikely(clusterId, lease) ? MAX_BYTES_BEFORE_JUMP : MAX_BACKLOG_BYTES;
+    int maxBytes =
+        isSnapshotInstallLikely(clusterId, lease) ? MAX_BYTES_BEFORE_SNAPSHOT : MAX_BACKLOG_BYTES;
     for (long height = lease.getHeldHeight() + 1;
         height <= lastHeight && outstandingBytes < maxBytes;
         height++) {
@@ -238,9 +239,9 @@ final class BatchPublisher implements ChainListener {
   }
 
   /** A subscriber that is far behind will skip the backlog, which would only delay its snapshot. */
-  private boolean isJumpLikely(int clusterId, Lease lease) {
+  private boolean isSnapshotInstallLikely(int clusterId, Lease lease) {
     return chains.getHeight(clusterId) - lease.getHeldHeight()
-            > directory.scaleBatchCount(MIN_JUMP_BATCH_COUNT)
+            > directory.scaleBatchCount(MIN_SNAPSHOT_BATCH_COUNT)
         && scheduler.getMonotonicNanos() - lease.getStreamStartNanos()
             < timing.getPolicy().getShortPenaltyNanos() / 2;
   }

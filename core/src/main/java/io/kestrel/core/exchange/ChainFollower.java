@@ -243,8 +243,8 @@ final class ChainFollower {
     roles.recordPin(localPeer);
   }
 
-  void onPeerCold(PublicKey peer) {
-    subscriptions.onPeerCold(peer, chains.getHeight(clusterId));
+  void onPeerDeprioritized(PublicKey peer) {
+    subscriptions.onPeerDeprioritized(peer, chains.getHeight(clusterId));
   }
 
   /** Updates the subscriptions and the open fetch. */

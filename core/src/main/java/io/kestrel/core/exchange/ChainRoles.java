@@ -62,7 +62,7 @@ final class ChainRoles {
   }
 
   boolean isWarmingUp() {
-    return warmUp.isAwaitingReports() || warmUp.isCold(directory.getIdentityKey());
+    return warmUp.isAwaitingReports() || warmUp.isDeprioritized(directory.getIdentityKey());
   }
 
   boolean isOwnChain() {
@@ -102,7 +102,7 @@ final class ChainRoles {
     for (int step = 0; step < voters.size(); step++) {
       int index = leaderIndex < 0 ? getFirstIndex(voters) - step : leaderIndex + step;
       PublicKey voter = voters.get(Math.floorMod(index, voters.size()));
-      candidates.add(warmUp.isCold(voter) ? step : warmCount++, voter);
+      candidates.add(warmUp.isDeprioritized(voter) ? step : warmCount++, voter);
     }
     return candidates;
   }

@@ -191,7 +191,7 @@ final class ChainSubscriptions {
   }
 
   /** Moves away from {@code peer}, which still delivers. */
-  void onPeerCold(PublicKey peer, long height) {
+  void onPeerDeprioritized(PublicKey peer, long height) {
     if (peer.equals(sender.findPeer())) {
       keepAsBackup(peer, height);
       sender.replaceSender();

@@ -52,19 +52,23 @@ public sealed interface ExchangeMessage extends Encodable {
   /**
    * The heights that the sender holds, its wall clock, and the age of its process.
    *
-   * @param cold whether subscribers should prefer another voter of its cluster
+   * @param deprioritized whether subscribers should prefer another voter of its cluster
    * @param echoNanos in the answer to a {@link Subscribe}, its timestamp plus the time for which
    *     the answer waited; otherwise {@link #NO_ECHO}
    */
   record Status(
-      ChainHeights heights, long wallClockMillis, long uptimeMillis, boolean cold, long echoNanos)
+      ChainHeights heights,
+      long wallClockMillis,
+      long uptimeMillis,
+      boolean deprioritized,
+      long echoNanos)
       implements ExchangeMessage {
     static final long NO_ECHO = Long.MIN_VALUE;
 
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(VERSION).writeEnum(Type.STATUS).write(heights).writeLong(wallClockMillis);
-      writer.writeLong(uptimeMillis).writeBoolean(cold).writeLong(echoNanos);
+      writer.writeLong(uptimeMillis).writeBoolean(deprioritized).writeLong(echoNanos);
     }
   }
 

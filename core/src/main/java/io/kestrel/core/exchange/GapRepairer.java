@@ -417,7 +417,7 @@ final class GapRepairer {
   /** Spreads the chains over the sources, so that no voter's votes wait behind its answers. */
   private int estimateLoad(PublicKey source) {
     return context.countOpenFetches().applyAsInt(source)
-        + (directory.isCold(source) ? BatchPublisher.MAX_FETCHES_PER_PEER : 0);
+        + (directory.isDeprioritized(source) ? BatchPublisher.MAX_FETCHES_PER_PEER : 0);
   }
 
   private void startFetch(PublicKey source, long height, int rank) {

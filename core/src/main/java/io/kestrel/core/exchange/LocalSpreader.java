@@ -115,7 +115,7 @@ final class LocalSpreader {
     for (PublicKey peer : directory.getLocalPeers()) {
       if (voters.contains(peer)
           && directory.isResponsive(peer)
-          && !directory.isCold(peer)
+          && !directory.isDeprioritized(peer)
           && !isLeader(peer)) {
         peers.add(peer);
       } else if (!lag.isPeerLagging(peer)) {

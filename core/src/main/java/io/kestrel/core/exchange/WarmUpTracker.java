@@ -12,10 +12,10 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Tells which local voters are cold: their process has just started, so it is catching up and its
- * code is not compiled yet. That is relative to the median uptime, so a cluster that starts as a
- * whole is warm, and liars can make no voter cold that is as old as the correct ones. A voter is
- * also cold while it lags behind, and before it stops.
+ * Tells which local voters are deprioritized: their process has just started, so it is catching up
+ * and its code is not compiled yet. That is relative to the median uptime, so a cluster that starts
+ * as a whole is warm, and liars can deprioritize no voter that is as old as the correct ones. A
+ * voter is also deprioritized while it lags behind, and before it stops.
  */
 final class WarmUpTracker {
   private static final long WARM_UP_MILLIS = 30_000;
@@ -30,8 +30,8 @@ final class WarmUpTracker {
   /** When each peer started, in milliseconds after this replica did. */
   private final Map<PublicKey, Long> startMillisByPeer = new HashMap<>();
 
-  /** The replicas that are about to stop, or that report being cold for another reason. */
-  private final Set<PublicKey> declaredCold = new HashSet<>();
+  /** The replicas that are about to stop, or that report being deprioritized for another reason. */
+  private final Set<PublicKey> declaredDeprioritized = new HashSet<>();
 
   private long warmUptimeMillis;
 
@@ -58,16 +58,16 @@ final class WarmUpTracker {
     }
   }
 
-  void recordDeclaration(PublicKey localReplica, boolean cold) {
-    if (cold) {
-      declaredCold.add(localReplica);
+  void recordDeclaration(PublicKey localReplica, boolean deprioritized) {
+    if (deprioritized) {
+      declaredDeprioritized.add(localReplica);
     } else {
-      declaredCold.remove(localReplica);
+      declaredDeprioritized.remove(localReplica);
     }
   }
 
-  boolean isCold(PublicKey localReplica) {
-    return declaredCold.contains(localReplica)
+  boolean isDeprioritized(PublicKey localReplica) {
+    return declaredDeprioritized.contains(localReplica)
         || getUptimeMillis(localReplica) < warmUptimeMillis
         || (localReplica.equals(directory.getIdentityKey())
             ? lag.isLagging()
@@ -85,7 +85,7 @@ final class WarmUpTracker {
     startMillisByPeer
         .keySet()
         .removeIf(peer -> !directory.isLocalPeer(peer) && !peer.equals(directory.getIdentityKey()));
-    declaredCold.retainAll(startMillisByPeer.keySet());
+    declaredDeprioritized.retainAll(startMillisByPeer.keySet());
   }
 
   private long getUptimeMillis(PublicKey localReplica) {

@@ -127,7 +127,7 @@ public final class ReadinessProver {
         && cluster.getMembers().stream().allMatch(this::hasRecentFirstKeyProof);
   }
 
-  /** A member that is far behind may yet jump to a snapshot, and then lacks history. */
+  /** A member that is far behind may yet install a snapshot, and then lacks history. */
   private boolean hasRecentFirstKeyProof(MemberState member) {
     ReadinessProof proof = pool.findProof(createFirstKeyClaim(member));
     return proof != null && proof.timestampMillis() >= cutTimeMillis - MAX_FIRST_VOTER_LAG_MILLIS;

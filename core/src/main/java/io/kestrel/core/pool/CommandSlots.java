@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells which commands are worth ordering. Each sequence number of a scope yields one entry at
- * most, so a command is useless once the own chain holds another for its slot.
+ * most, so a command is redundant once the own chain holds another for its slot.
  */
 public final class CommandSlots {
   /** A correct member's largest command, with 16 keys, has less than a quarter of this. */

@@ -29,8 +29,8 @@ final class DeferredChecks {
   private final RequestChecker<PendingRequest> checker;
   private final Scheduler scheduler;
 
-  /** Mirrors the leader's budget for this replica's useless checks, with a margin. */
-  private final TokenBucket uselessCheckBudget;
+  /** Mirrors the leader's budget for this replica's wasted checks, with a margin. */
+  private final TokenBucket wastedCheckBudget;
 
   /**
    * In arrival order. Those whose check has started, or that are certified, leave from the head.
@@ -44,8 +44,8 @@ final class DeferredChecks {
   DeferredChecks(RequestChecker<PendingRequest> checker, Scheduler scheduler) {
     this.checker = checker;
     this.scheduler = scheduler;
-    this.uselessCheckBudget =
-        new TokenBucket(scheduler, RelayBudgets.USELESS_CHECK_MICROS_PER_SECOND / 2);
+    this.wastedCheckBudget =
+        new TokenBucket(scheduler, RelayBudgets.WASTED_CHECK_MICROS_PER_SECOND / 2);
   }
 
   /** Returns false if {@code pending} must be checked before it is forwarded. */
@@ -53,7 +53,7 @@ final class DeferredChecks {
     boolean deferred =
         !mayBeResent(pending.request.getHeader())
             && scheduler.getMonotonicNanos() >= suspensionEndNanos
-            && uselessCheckBudget.getDelayNanos() == 0;
+            && wastedCheckBudget.getDelayNanos() == 0;
     if (deferred) {
       pending.advanceForwarding(Forwarding.SENT_UNCHECKED);
       requests.add(pending);
@@ -92,10 +92,10 @@ final class DeferredChecks {
   }
 
   /** Learns from the check of a request that the leader received unchecked and has not proposed. */
-  void recordOmission(PendingRequest checked, boolean isUseless) {
+  void recordOmission(PendingRequest checked, boolean isWasted) {
     checked.advanceForwarding(Forwarding.SENT);
-    if (isUseless) {
-      uselessCheckBudget.charge(RelayBudgets.computeChargeMicros(checked));
+    if (isWasted) {
+      wastedCheckBudget.charge(RelayBudgets.computeChargeMicros(checked));
     } else {
       suspendDeferral();
     }

@@ -268,7 +268,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
       if (isProposable(pending)
           && usage.getBankBytes(bankId) < maxBytes * 3L / 4
           && throttle.admitsBank(bankId, usage)
-          && !isSignerBarred(pending)
+          && !isSignerUnauthorized(pending)
           && marker.acceptsFormat(pending.request)
           && pending.request.getHeader().expiryMillis() >= timestampMillis) {
         MarkedRequest marked =
@@ -440,23 +440,22 @@ public final class RequestPool implements ChainListener, ExecutionListener {
         }
       }
       answerListeners(pending);
-      chargeUselessCheck(pending);
+      chargeWastedCheck(pending);
     }
     router.forwardToLeader(offered);
     changeListener.run();
   }
 
-  private void chargeUselessCheck(PendingRequest pending) {
+  private void chargeWastedCheck(PendingRequest pending) {
     boolean omitted = pending.getForwarding() == Forwarding.OMITTED;
     if (!pending.isPooled() || (pending.relay == null && !omitted)) {
       return;
     }
-    boolean isUseless =
-        pending.getState() == RequestCheck.State.INVALID || !hasNewTransfer(pending);
+    boolean isWasted = pending.getState() == RequestCheck.State.INVALID || !hasNewTransfer(pending);
     if (omitted) {
-      deferredChecks.recordOmission(pending, isUseless);
-    } else if (isUseless && pending.relay != null) {
-      relayBudgets.chargeUselessCheck(pending.relay, pending);
+      deferredChecks.recordOmission(pending, isWasted);
+    } else if (isWasted && pending.relay != null) {
+      relayBudgets.chargeWastedCheck(pending.relay, pending);
       table.remove(pending.request);
     }
   }
@@ -509,7 +508,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     return pending.isComplete()
         && (nowNanos - pending.arrivalNanos > maxAgeNanos
             || isExpired(pending)
-            || isSignerBarred(pending)
+            || isSignerUnauthorized(pending)
             || !hasNewTransfer(pending));
   }
 
@@ -532,7 +531,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     return false;
   }
 
-  private boolean isSignerBarred(PendingRequest pending) {
+  private boolean isSignerUnauthorized(PendingRequest pending) {
     return admission.findSigningKey(pending.request.getHeader()) == null;
   }
 

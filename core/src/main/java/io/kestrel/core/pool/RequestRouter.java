@@ -141,7 +141,7 @@ public final class RequestRouter {
     sendBundles(requests, /* checked= */ true, /* spread= */ false, directory.getVoters(clusterId));
   }
 
-  /** Called before a proposal, which makes a relay useless if it carries all its requests. */
+  /** Called before a proposal, which makes a relay redundant if it carries all its requests. */
   void finishRelay(boolean allProposed) {
     if (allProposed) {
       relayQueue.clear();

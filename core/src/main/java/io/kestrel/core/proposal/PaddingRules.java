@@ -22,11 +22,11 @@ import java.util.function.BooleanSupplier;
  * Keeps a leader from filling its batches, which every region must receive and store, with records
  * that add nothing to the ledger (journal/batch-padding.md).
  *
- * <p>A correct leader can propose a command that has just become useless, because voters execute at
- * different times. Such commands are therefore charged to a budget of the leader.
+ * <p>A correct leader can propose a command that has just become redundant, because voters execute
+ * at different times. Such commands are therefore charged to a budget of the leader.
  */
 public final class PaddingRules {
-  private static final int USELESS_BYTES_PER_SECOND = 8 << 10;
+  private static final int WASTED_BYTES_PER_SECOND = 8 << 10;
 
   /** Covers two commands of the largest size. */
   private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(65);
@@ -61,7 +61,7 @@ public final class PaddingRules {
         boolean hasLedgerChanged = checkedVersion != ledger.getMembershipVersion();
         checkedVersion = ledger.getMembershipVersion();
         return hasLedgerChanged
-            && tryCharge(leader, countUselessBytes(payload.commands(), timestampMillis));
+            && tryCharge(leader, countWastedBytes(payload.commands(), timestampMillis));
       }
     };
   }
@@ -79,24 +79,24 @@ public final class PaddingRules {
     }
   }
 
-  private int countUselessBytes(List<EncodedCommand> commands, long timestampMillis) {
+  private int countWastedBytes(List<EncodedCommand> commands, long timestampMillis) {
     Set<CommandSlots.Slot> usedSlots = new HashSet<>();
-    int uselessBytes = 0;
+    int wastedBytes = 0;
     for (EncodedCommand command : commands) {
       CommandSlots.Slot slot = slots.findFreeSlot(command, timestampMillis);
       if (slot == null || !usedSlots.add(slot)) {
-        uselessBytes += command.bytes().length + COMMAND_OVERHEAD_BYTES;
+        wastedBytes += command.bytes().length + COMMAND_OVERHEAD_BYTES;
       }
     }
-    return uselessBytes;
+    return wastedBytes;
   }
 
-  private boolean tryCharge(PublicKey leader, int uselessBytes) {
+  private boolean tryCharge(PublicKey leader, int wastedBytes) {
     budgetByLeader.values().removeIf(TokenBucket::isFull);
-    return uselessBytes == 0
+    return wastedBytes == 0
         || budgetByLeader
             .computeIfAbsent(
-                leader, _ -> new TokenBucket(scheduler, USELESS_BYTES_PER_SECOND, BURST_NANOS))
-            .tryAcquire(uselessBytes);
+                leader, _ -> new TokenBucket(scheduler, WASTED_BYTES_PER_SECOND, BURST_NANOS))
+            .tryAcquire(wastedBytes);
   }
 }

@@ -64,16 +64,16 @@ public final class CheckerSelection {
             : countActiveCheckers(configuration.getFaultTolerance()) + 1;
     int leaderIndex = configuration.findVoterIndex(leader);
     List<PublicKey> checkers = new ArrayList<>(checkerCount);
-    List<PublicKey> coldVoters = new ArrayList<>();
+    List<PublicKey> deprioritizedVoters = new ArrayList<>();
     for (int step = 1; step < voters.size() && checkers.size() < checkerCount; step++) {
       Voter voter = voters.get((leaderIndex + step) % voters.size());
       PublicKey key = voter.getIdentityKey();
       if (everyVoterChecks || (voter.canLead() && directory.isResponsive(key))) {
-        (directory.isCold(key) ? coldVoters : checkers).add(key);
+        (directory.isDeprioritized(key) ? deprioritizedVoters : checkers).add(key);
       }
     }
-    // A cold voter attests late or not at all, so it comes last.
-    coldVoters.stream().limit(checkerCount - checkers.size()).forEach(checkers::add);
+    // A deprioritized voter attests late or not at all, so it comes last.
+    deprioritizedVoters.stream().limit(checkerCount - checkers.size()).forEach(checkers::add);
     boolean hasSpare = checkers.size() == checkerCount;
     PublicKey spare = hasSpare ? checkers.removeLast() : null;
     return new Checkers(checkers, spare);

@@ -7,19 +7,19 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Limits the useless checks that each peer causes, by relaying requests that are forged or already
+ * Limits the wasted checks that each peer causes, by relaying requests that are forged or already
  * recorded. {@link FairQuota} bounds how many of those wait at once; this bounds the workers' time
  * that they take.
  */
 public final class RelayBudgets {
-  public static final int USELESS_CHECK_MICROS_PER_SECOND = 100_000;
+  public static final int WASTED_CHECK_MICROS_PER_SECOND = 100_000;
 
   /** Retries are normal and forgeries are not, so a forgery costs this many checks. */
   private static final int FORGERY_WEIGHT = 20;
 
   private final Scheduler scheduler;
 
-  /** The relays that have recently caused a useless check. */
+  /** The relays that have recently caused a wasted check. */
   private final Map<Relay, TokenBucket> budgetByRelay = new LinkedHashMap<>();
 
   /**
@@ -42,12 +42,12 @@ public final class RelayBudgets {
     return budget != null && budget.getDelayNanos() > 0;
   }
 
-  public void chargeUselessCheck(Relay relay, RequestCheck check) {
+  public void chargeWastedCheck(Relay relay, RequestCheck check) {
     if (!budgetByRelay.containsKey(relay)) {
       budgetByRelay.values().removeIf(TokenBucket::isFull);
     }
     budgetByRelay
-        .computeIfAbsent(relay, _ -> new TokenBucket(scheduler, USELESS_CHECK_MICROS_PER_SECOND))
+        .computeIfAbsent(relay, _ -> new TokenBucket(scheduler, WASTED_CHECK_MICROS_PER_SECOND))
         .charge(computeChargeMicros(check));
   }
 }

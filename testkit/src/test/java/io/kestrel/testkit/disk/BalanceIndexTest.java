@@ -87,7 +87,7 @@ class BalanceIndexTest {
     entries.flush(() -> {});
     entries.quarantineConflicts(correctEntries.copyFrontier()::forEachNode, () -> {});
     assertThat(index.findSample(PAYER, 0)).isNull();
-    // The refuted entries stay in memory until the jump.
+    // The refuted entries stay in memory until the snapshot install.
     completeIndex(index);
     entries.reset(correctEntries.copyFrontier());
     entries.fillMissingRange(

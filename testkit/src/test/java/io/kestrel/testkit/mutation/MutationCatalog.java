@@ -298,21 +298,21 @@ long getAcceptedHeight(int clusterId, CutId term) {
             Detector.create("campaign.CampaignTest", "runOutageSeeds", 5),
             TOO_FEW_COPIES),
         new Mutation(
-            "jump drops accepted cuts",
+            "snapshot install drops accepted cuts",
             "core.sync.snapshot.SnapshotRestorer",
             "executor.executeHeldCuts(snapshot.point());",
             "",
             coordinator,
             TOO_FEW_COPIES),
         new Mutation(
-            "jump before the entries are flushed",
+            "snapshot install before the entries are flushed",
             "core.sync.snapshot.SnapshotRestorer",
             "writer.flushStores(",
             "environment.scheduler().schedule(0,",
             coordinator,
             TOO_FEW_COPIES),
         new Mutation(
-            "jump without a term history",
+            "snapshot install without a term history",
             "core.merge.CutExecutor",
             "recordTermEnd();",
             "",
@@ -327,7 +327,7 @@ long getAcceptedHeight(int clusterId, CutId term) {
                 "byzantine.TermHistoryStartTest", "leaderThatDoesNotStartTheTermHistoryIsReplaced"),
             "votes for the batch"),
         new Mutation(
-            "jump drops a locked proposal",
+            "snapshot install drops a locked proposal",
             "core.chain.ChainStore",
             "append(CertifiedBatch.create(null, proposal));",
             "",

@@ -128,7 +128,7 @@ class ClockStepTest extends MembershipScenario {
   }
 
   @Test
-  void jumpOfChainTimePastTheExpiryOfSentRequestsRefusesNoTransfer() {
+  void stepOfChainTimePastTheExpiryOfSentRequestsRefusesNoTransfer() {
     startNetwork(4, 4, 4);
     simulation.getBanks().startTraffic(300);
     simulation.runFor(Duration.ofSeconds(1));

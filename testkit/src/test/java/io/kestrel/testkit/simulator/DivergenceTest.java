@@ -168,7 +168,8 @@ class DivergenceTest {
 
   @ParameterizedTest
   @CsvSource({"1,0", "2,0", "3,1", "4,1", "5,20", "6,20"})
-  void replicaThatJumpsBeforeAnyComparisonReplacesItsStoredNodes(long seed, int callsPerSecond) {
+  void replicaThatInstallsASnapshotBeforeAnyComparisonReplacesItsStoredNodes(
+      long seed, int callsPerSecond) {
     Simulation simulation = new Simulation(SimulationSettings.create(seed, 4));
     AtomicBoolean areReportsSent = new AtomicBoolean();
     for (SimulatedReplica voter : simulation.getReplicas(0)) {
@@ -178,7 +179,8 @@ class DivergenceTest {
     SimulatedReplica replica = startTraffic(simulation).getReplicas(0).getLast();
     replica.corruptState(StateCorruption.MERKLE_FRONTIER);
     simulation.runFor(Duration.ofSeconds(15));
-    jumpAfterOutage(simulation, replica, callsPerSecond, /* losesPower= */ seed % 2 == 0);
+    installSnapshotAfterOutage(
+        simulation, replica, callsPerSecond, /* losesPower= */ seed % 2 == 0);
     areReportsSent.set(true);
 
     checkRecovery(simulation, replica);
@@ -188,8 +190,8 @@ class DivergenceTest {
 
   @ParameterizedTest
   @CsvSource({"1,0", "2,0", "3,1", "4,1", "5,20", "6,20"})
-  void replicaThatJumpsWithADivergedSizeRebuildsItsIdIndex(long seed, int callsPerSecond)
-      throws ReflectiveOperationException {
+  void replicaThatInstallsASnapshotWithADivergedSizeRebuildsItsIdIndex(
+      long seed, int callsPerSecond) throws ReflectiveOperationException {
     Simulation simulation = new Simulation(SimulationSettings.create(seed, 4));
     for (SimulatedReplica voter : simulation.getReplicas(0)) {
       voter.setHooks(createSendFilter(topic -> topic != Topic.STATE_REPORTS));
@@ -197,7 +199,8 @@ class DivergenceTest {
     SimulatedReplica replica = startTraffic(simulation).getReplicas(0).getLast();
     duplicateLastEntry(replica);
     simulation.runFor(Duration.ofSeconds(15));
-    jumpAfterOutage(simulation, replica, callsPerSecond, /* losesPower= */ seed % 2 == 0);
+    installSnapshotAfterOutage(
+        simulation, replica, callsPerSecond, /* losesPower= */ seed % 2 == 0);
     simulation.getBanks().stopTraffic();
     simulation.runFor(TIMEOUT);
 
@@ -213,7 +216,7 @@ class DivergenceTest {
   }
 
   @Test
-  void replicaThatBackfilledAgainstAWrongRootTrustsItsPeersAfterAJump() {
+  void replicaThatBackfilledAgainstAWrongRootTrustsItsPeersAfterASnapshotInstall() {
     Simulation simulation = new Simulation(SimulationSettings.create(1, 4));
     for (SimulatedReplica voter : simulation.getReplicas(0)) {
       voter.setHooks(createSendFilter(topic -> topic != Topic.STATE_REPORTS));
@@ -228,7 +231,9 @@ class DivergenceTest {
 
     replica.start();
     simulation.runUntil(
-        "the jump", () -> simulation.getLog().getCount("snapshot_installed") > 0, TIMEOUT);
+        "the snapshot install",
+        () -> simulation.getLog().getCount("snapshot_installed") > 0,
+        TIMEOUT);
     simulation.runUntil(
         "a complete history",
         () -> replica.getReplica().getStatus().sync().historyComplete(),
@@ -250,7 +255,7 @@ class DivergenceTest {
     sizeField.setLong(replica.getReplica().getLedger(), size + 1);
   }
 
-  private static void jumpAfterOutage(
+  private static void installSnapshotAfterOutage(
       Simulation simulation, SimulatedReplica replica, int callsPerSecond, boolean losesPower) {
     simulation.getBanks().stopTraffic();
     simulation.runFor(Duration.ofSeconds(5));
@@ -262,7 +267,9 @@ class DivergenceTest {
 
     replica.start();
     simulation.runUntil(
-        "the jump", () -> simulation.getLog().getCount("snapshot_installed") > 0, TIMEOUT);
+        "the snapshot install",
+        () -> simulation.getLog().getCount("snapshot_installed") > 0,
+        TIMEOUT);
     if (losesPower) {
       replica.losePower();
       replica.start();

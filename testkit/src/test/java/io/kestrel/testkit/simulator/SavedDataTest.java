@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The last copies of an entry survive jumps to snapshots, removals and destroyed regions. */
+/** The last copies of an entry survive snapshot installs, removals and destroyed regions. */
 class SavedDataTest extends MembershipScenario {
   private static final SnapshotInterval EVERY_ENTRY =
       new SnapshotInterval(1, Duration.ofDays(1).toMillis());
@@ -72,7 +72,7 @@ class SavedDataTest extends MembershipScenario {
     for (SimulatedReplica replica : frankfurt) {
       replica.start();
       runUntil(
-          replica.getName() + " jumps",
+          replica.getName() + " installs a snapshot",
           () -> replica.getReplica().getLedger().getSize() > position + 1);
       replica.losePower();
     }

@@ -14,9 +14,9 @@ import java.util.function.Supplier;
 /** A bank, an auditor or an operator, with its use of this replica across all its sessions. */
 public final class Principal {
   /** Calls that fail or that no quota counts. One costs the replica thread about 5 µs per KiB. */
-  private static final int USELESS_CALLS_PER_SECOND = 5_000;
+  private static final int WASTED_CALLS_PER_SECOND = 5_000;
 
-  private static final long USELESS_CALL_BURST_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long WASTED_CALL_BURST_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   static final int MAX_SESSION_COUNT = 32;
   static final int MAX_READS_PER_SECOND = 2_000;
@@ -46,7 +46,7 @@ public final class Principal {
   /** Proves feeds and the receipts of retries, for the sessions that this principal holds. */
   final WorkerQueue pushes;
 
-  public final TokenBucket uselessCallBudget;
+  public final TokenBucket wastedCallBudget;
 
   private final String name;
   private final TokenBucket dryRunBytes;
@@ -79,7 +79,7 @@ public final class Principal {
             memory,
             scheduler);
     this.pushes = new WorkerQueue(1, OTHER_ANSWER_BYTES_PER_SECOND, environment);
-    this.uselessCallBudget = createUselessCallBudget(scheduler);
+    this.wastedCallBudget = createWastedCallBudget(scheduler);
     this.dryRunBytes = new TokenBucket(scheduler, DRY_RUN_BYTES_PER_SECOND);
     this.progressCalls = new TokenBucket(scheduler, MAX_PROGRESS_CALLS_PER_SECOND);
   }
@@ -130,7 +130,7 @@ public final class Principal {
             .formatted(name, limit, resource));
   }
 
-  public static TokenBucket createUselessCallBudget(Scheduler scheduler) {
-    return new TokenBucket(scheduler, USELESS_CALLS_PER_SECOND, USELESS_CALL_BURST_NANOS);
+  public static TokenBucket createWastedCallBudget(Scheduler scheduler) {
+    return new TokenBucket(scheduler, WASTED_CALLS_PER_SECOND, WASTED_CALL_BURST_NANOS);
   }
 }

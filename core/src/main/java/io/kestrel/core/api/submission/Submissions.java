@@ -50,7 +50,7 @@ public final class Submissions {
   static final int MAX_WAITS_PER_ID = 64;
 
   /** A request that was certified before a suspension or revocation has executed by then. */
-  private static final long BARRED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long UNAUTHORIZED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final class Submission extends RequestKeyList implements SubmissionListener {
     final ClientSession session;
@@ -195,7 +195,7 @@ public final class Submissions {
    * Ends the calls of suspended or moved banks and of revoked keys, whose requests the pool has
    * dropped.
    */
-  public void failBarred() {
+  public void failUnauthorized() {
     if (moveCount != ledger.getMoveCount()) {
       moveCount = ledger.getMoveCount();
       failIf(
@@ -204,7 +204,7 @@ public final class Submissions {
               ErrorCode.BEHIND,
               "the bank has moved while the request waited; submit the same IDs at its new home"));
     }
-    long lastArrivalNanos = scheduler.getMonotonicNanos() - BARRED_TIMEOUT_NANOS;
+    long lastArrivalNanos = scheduler.getMonotonicNanos() - UNAUTHORIZED_TIMEOUT_NANOS;
     for (Submission submission :
         openSubmissions.stream().takeWhile(open -> open.arrivalNanos < lastArrivalNanos).toList()) {
       RequestHeader header = submission.request.getHeader();
