@@ -11,7 +11,7 @@ from checker.run import check_run
 def run_command(arguments):
     parser = argparse.ArgumentParser(
         prog="bin/check-run",
-        description="Checks the output of 'kestrel bench' against the promises in docs/testing.md.",
+        description="Checks a 'kestrel bench' run against the promises in docs/process-tests.md.",
     )
     parser.add_argument("workload_file", type=Path)
     parser.add_argument("output_directory", type=Path)

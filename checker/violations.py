@@ -1,4 +1,4 @@
-"""The promises, as docs/testing.md lists them, and their violations."""
+"""The promises, as docs/process-tests.md lists them, and their violations."""
 
 from collections import Counter
 from enum import Enum

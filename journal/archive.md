@@ -3,7 +3,7 @@
 ## The problem
 
 Every voter stored the whole ledger, so a replacement fetched all of it. Twenty changes an hour stopped being possible at about 250 GB. A faster copy only moves that limit.
-[The protocol](../docs/protocol.md#dropping-archived-history) has the rules that we chose; this page has the alternatives.
+[The protocol](../docs/durability.md#dropping-archived-history) has the rules that we chose; this page has the alternatives.
 
 ## Keeping liars from blocking a range
 

@@ -10,7 +10,7 @@ paid the same ID elsewhere, and moved back.
 | A late request fails with `wrong_region`, in an entry | That entry records the ID a second time. |
 | Requests name a home generation, and execution drops older ones (chosen) | One comparison per request, and none until the first move. |
 
-[The protocol](../docs/protocol.md#moving-a-bank) has the rules. Rule 2 is the one that is easy to miss: without it, the keys of a request that will be dropped mark the same keys of its retry.
+[The protocol](../docs/durability.md#moving-a-bank) has the rules. Rule 2 is the one that is easy to miss: without it, the keys of a request that will be dropped mark the same keys of its retry.
 
 A voter that has executed the move cannot check a request of the old generation. If it abstained, each move under load could cost the old home a leader timeout.
 It therefore skips the request for 2 s, and does not attest. After that it abstains, so a lying leader cannot fill batches with such requests.

@@ -2,7 +2,7 @@
 
 **Problem.** The runner's checker uses the product's decoder, Merkle tree and types, and was written with it. A misreading of a promise would be in both.
 
-**Approach.** The list in [testing.md](../docs/testing.md#the-independent-checker) and `checker/` were written from the requirements and the docs, without
+**Approach.** The list in [testing.md](../docs/process-tests.md#the-independent-checker) and `checker/` were written from the requirements and the docs, without
 reading that checker. The CSV files were not enough: they have no credit limits, no bytes to hash and no answers of reads. More columns would have meant
 trusting the product's decoder, so the runner now writes the raw entries (91 bytes each at 102 transfers per signature), and the checker decodes them.
 That also tested `formats.md`: the first decoder reproduced every root and link. One guess was wrong, that each scope's sequence starts at 0. A
@@ -103,7 +103,7 @@ The new tests are at least as strict.
 
 ## Version 0.2.0
 
-The list of promises is that of [testing.md](../docs/testing.md#the-independent-checker), with the freshness of [reads](../docs/outcomes.md#a-read).
+The list of promises is that of [testing.md](../docs/process-tests.md#the-independent-checker), with the freshness of [reads](../docs/outcomes.md#a-read).
 The runs used real processes on 8 cores of a shared machine, at a load average of 30 to 170, so the times are upper bounds. The runner and `bin/check-run` checked each.
 "On TCP" means the file with `block_udp = true` and `loss_percent = 0.1`, and without `jitter_ms`. No run had a wrong answer, a lost transfer or an unknown outcome.
 

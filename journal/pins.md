@@ -11,7 +11,7 @@
 
 A line of another network is ignored, so that a file from before a recovery cannot keep a replica from starting. Added regions are not covered: a client that trusts one only by a pin cannot export receipts.
 
-**Result.** [A client](../docs/sdk.md#speed) with a day-old file had a receipt within 3 s, against 57 s to connect without it. A replica's start from a pin was not timed again.
+**Result.** [A client](../docs/sdk-settings.md#speed) with a day-old file had a receipt within 3 s, against 57 s to connect without it. A replica's start from a pin was not timed again.
 **A pin does not help to verify a receipt file:** the first one still follows every epoch from the genesis, which took 100 s on 3 cores. Later ones took 11 ms.
 
 **Restarts.** A replica read every proof before it was complete: 413 MB a year. It now reads at most 8,192, and a truncated file shows without a read. The slow cycle starts where the clock says, and covers a year's proofs in 46 minutes.

@@ -19,7 +19,7 @@ The suspect had been the load of the region's fetches on its sources. But the si
 | --- | --- |
 | Execute the log faster. | On paper 8 s at best for 110 MB and 10,000 certificates, and it grows with the absence. |
 | Take frequent snapshots during an absence. | The healthy regions would pay for as long as it lasts. |
-| **Take one at the return, jump to it, and keep the own skipped IDs in memory.** | [The argument](../docs/protocol.md#why-no-id-is-recorded-twice) needs no stored format. A restart falls back to the backfill. |
+| **Take one at the return, jump to it, and keep the own skipped IDs in memory.** | [The argument](../docs/durability.md#why-no-id-is-recorded-twice) needs no stored format. A restart falls back to the backfill. |
 | The coordinator imports the backlog once every region reports it. | The slowest link would delay the snapshot. Headers cannot carry the report, since imports are transitive. |
 | **The coordinator imports it in parts, and passes them on.** | One more copy for a few seconds. |
 

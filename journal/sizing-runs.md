@@ -55,7 +55,7 @@ dropped as the warm-up began. Each cell has one run on each of three machines, o
 A later run at 100 million, on `a5cbeaa` and the first machine, was worse: 228 and 292 ms, a restart of 1.86 s, and 77 MB/s. That machine had probably slowed,
 since both commits then fetched 20 million entries at 80 to 88 MB/s in alternating runs.
 
-These ledgers have few epochs. With many, a joiner needs a [pin](../docs/membership.md#starting-from-a-pin) to vote as soon.
+These ledgers have few epochs. With many, a joiner needs a [pin](../docs/state-transfer.md#starting-from-a-pin) to vote as soon.
 
 The [storage benchmarks](../docs/storage.md#measurements), on commit `253d7a0` and 4 cores, measure the stores alone. Look-ups begin with an empty page cache.
 
@@ -237,7 +237,7 @@ On the release itself, `3fda40b`, one run of `peak-history.toml` with a machine 
 
 ## Starting from a pin
 
-[Those figures](../docs/membership.md#starting-from-a-pin) are from commit `4599947` with `1ca36fe`.
+[Those figures](../docs/state-transfer.md#starting-from-a-pin) are from commit `4599947` with `1ca36fe`.
 
 ## A live audit
 

@@ -1,4 +1,4 @@
-// A measurement that needs idle cores, so `npm test` omits it. docs/testing.md has the command.
+// A measurement that needs idle cores, so `npm test` omits it. docs/process-tests.md has the command.
 import assert from "node:assert/strict";
 import { availableParallelism, constants, setPriority } from "node:os";
 import { createInterface } from "node:readline";

@@ -11,7 +11,7 @@ import { convertFailure } from "../../src/frames.js";
 import { parseGenesis } from "../../src/index.js";
 import { createAuthentication } from "../../src/session.js";
 
-// The limits of one principal in docs/api.md.
+// The limits of one principal in docs/api-errors.md.
 const SESSION_COUNT = 32;
 const READS_PER_SECOND = 2_000;
 const UNANSWERED_READ_COUNT = (4 << 20) / 512;

@@ -1,4 +1,4 @@
-// Takes minutes, so `npm test` omits it. docs/testing.md has the command.
+// Takes minutes, so `npm test` omits it. docs/process-tests.md has the command.
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { test } from "node:test";

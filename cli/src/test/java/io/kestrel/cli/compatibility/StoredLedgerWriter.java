@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Writes a fixture for {@link StoredLedgerTest}; docs/testing.md has the command. */
+/** Writes a fixture for {@link StoredLedgerTest}; docs/process-tests.md has the command. */
 @EnabledIfSystemProperty(named = StoredLedgerWriter.NAME_PROPERTY, matches = ".+")
 class StoredLedgerWriter {
   static final String NAME_PROPERTY = "ledger.name";

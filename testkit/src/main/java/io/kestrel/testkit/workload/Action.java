@@ -3,7 +3,7 @@ package io.kestrel.testkit.workload;
 import io.kestrel.testkit.fixture.StateCorruption;
 import java.util.List;
 
-/** What an event does. {@code docs/workloads.md} describes each action. */
+/** What an event does. {@code docs/workload-format.md} describes each action. */
 public sealed interface Action {
 
   /** An action on chosen replicas of one region. */

@@ -36,7 +36,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The expected values are those of the table of limits in docs/api.md. */
+/** The expected values are those of the table of limits in docs/api-errors.md. */
 final class ApiLimitTest extends ApiScenario {
   @Test
   void holdsReceiptsAndReadsForSlowConsumerThenPagesThem() {

@@ -14,7 +14,7 @@ import java.util.Set;
 
 /**
  * The IDs that the own chain recorded in the {@code positions} that installed snapshots skipped.
- * Nothing modifies its components. docs/protocol.md has the argument.
+ * Nothing modifies its components. docs/durability.md has the argument.
  */
 record SkippedIds(RangeSet positions, Set<TransferKey> keys) implements Encodable {
   /** Above what a cluster certifies before it refuses writes; about 40 MB. */
