@@ -4,6 +4,7 @@ import { SigningContext } from "./crypto.js";
 import type { Genesis } from "./genesis.js";
 import { LookupQueue } from "./lookup.js";
 import { OpenSubmissions } from "./open-submissions.js";
+import { ResendIndex } from "./resend-index.js";
 import { Sender } from "./sender.js";
 import { SentIds } from "./sent-ids.js";
 import { Submission, type Outcome } from "./submission.js";
@@ -37,6 +38,8 @@ export interface BankClientOptions extends BankKey {
   stateFile?: string;
   /** "uetr_only" for a bank that migrated with that policy: `alternateId` is then not recorded. */
   keyPolicy?: KeyPolicy;
+  /** Written by `kestrel bank migrate`. A bank that joined before 0.4.0 needs it for `alternateId`. */
+  resendIndexFile?: string;
   /** Required with a recovered network's genesis. It confirms that the application has undone the receipts from these positions on. */
   firstVoidPositions?: bigint[];
 }
@@ -50,6 +53,7 @@ export class BankClient {
   private readonly openSubmissions: OpenSubmissions;
   private readonly sender: Sender;
   private readonly keyPolicy: KeyPolicy;
+  private readonly resendIndex: ResendIndex;
   private readonly calls = new Map<Submission, Promise<Outcome[]>>();
   /** How long after its timeout a call waits for the state file, before it says "unknown". */
   private stateTimeoutMillis = 1_000;
@@ -74,6 +78,7 @@ export class BankClient {
           "each recovery has voided the receipts before it from its position on",
       );
     }
+    this.resendIndex = new ResendIndex(options.resendIndexFile, networkId, bankId);
     const { clusterId } = configuration;
     const context = new SigningContext(networkId);
     this.cluster = new Cluster(context, options, seedAddresses, configuration, [
@@ -116,8 +121,11 @@ export class BankClient {
    * Records all `keys` of a payment as cancelled, so that no client can pay it, or returns the entry
    * that it has already. After "refused" or "unknown" it is not cancelled.
    */
-  async cancelTransfer({ id, alternateId }: PaymentKeys, timeoutMillis = 30_000): Promise<Outcome> {
-    const item = createItem({ id, alternateId, ...NO_CONTENT }, Kind.Cancellation);
+  async cancelTransfer(
+    { id, alternateId, confirmNew }: PaymentKeys,
+    timeoutMillis = 30_000,
+  ): Promise<Outcome> {
+    const item = createItem({ id, alternateId, confirmNew, ...NO_CONTENT }, Kind.Cancellation);
     return (await this.runCall([item], timeoutMillis, false))[0]!;
   }
 
@@ -143,6 +151,7 @@ export class BankClient {
       deadlineMillis,
       this.sentIds.getLogOffset(),
       () => this.cluster.mayHaveHistory(),
+      this.resendIndex,
     );
     const outcomes = this.awaitOutcomes(submission, timeoutMillis, isResubmission);
     this.calls.set(submission, outcomes);

@@ -52,6 +52,19 @@ export function resolveItemWithHistory<Entry extends TransferEntry>(
   return txIdPayment ? { status: "ambiguous", entry: txIdPayment } : { status: "send", next };
 }
 
+/** Returns whether `item` has a UETR and a TxId, and neither keeps it from being paid. */
+export function needsResendCheck(
+  item: Item,
+  entriesByKey: ReadonlyMap<string, TransferEntry>,
+): boolean {
+  const alternateEntry = item.alternateId && entriesByKey.get(item.alternateId);
+  return (
+    (item.alternateId ?? item.reusedTxIdKey) !== undefined &&
+    !entriesByKey.has(item.id) &&
+    (!alternateEntry || isLegacyClaim(alternateEntry.item))
+  );
+}
+
 /** Release 0.1.0 hashed a CSV row's UUID without hyphens as a name, if it began with a letter. */
 function findNameKey({ id, alternateId }: Item): string | undefined {
   if (!/^[a-f]/.test(id)) {

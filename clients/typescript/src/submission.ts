@@ -1,6 +1,7 @@
 import type { TransferEntry } from "./entry.js";
-import { resolveItemWithHistory } from "./history.js";
+import { needsResendCheck, resolveItemWithHistory } from "./history.js";
 import type { Checkpoint, ProvenRange } from "./receipt.js";
+import type { ResendIndex } from "./resend-index.js";
 import { resolveItem } from "./resolution.js";
 import { listKeys, MAX_TRANSFER_COUNT, type Item } from "./transfer.js";
 
@@ -81,6 +82,7 @@ export class Submission {
     /** The size of the state file when the call began. */
     readonly logOffset: number,
     private readonly mayHaveHistory: () => boolean,
+    private readonly resendIndex: ResendIndex,
   ) {
     this.states = items.map((item) => ({ item, next: item }));
     this.sendableStates = new Set(this.states);
@@ -155,6 +157,15 @@ export class Submission {
       this.hasCheckedHistory || this.mayHaveHistory() ? resolveItemWithHistory : resolveItem;
     const resolution = resolve(state.item, this.receipts, this.absentIds);
     state.lookupKeys = resolution.status === "look up" ? resolution.keys : undefined;
+    const refusal =
+      resolution.status === "send" &&
+      this.mayHaveHistory() &&
+      needsResendCheck(state.item, this.receipts) &&
+      this.resendIndex.findRefusal(state.item);
+    if (refusal) {
+      this.stopItem(state, refusal);
+      return [];
+    }
     if (resolution.status === "send" || resolution.status === "look up") {
       state.next = resolution.status === "send" ? resolution.next : state.next;
       return this.addKeys(state);

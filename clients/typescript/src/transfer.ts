@@ -7,6 +7,8 @@ export interface PaymentKeys {
   id: string;
   /** A second UUID of the same payment. No money moves if either is recorded already. */
   alternateId?: string;
+  /** States that these two keys resend no payment from before the bank's migration. */
+  confirmNew?: boolean;
 }
 
 export interface Transfer extends PaymentKeys {
@@ -94,6 +96,7 @@ export function createItem(transfer: Transfer, kind = Kind.Payment): Item {
   return {
     ...{ kind, id, alternateId, payerAccount, payeeAccount, amount, currency, reference },
     detailsHash: detailsHash && Buffer.concat([detailsHash]),
+    ...(transfer.confirmNew === true && { confirmNew: true }),
     hasFileHash: false,
     hasDerivedId: false,
   };

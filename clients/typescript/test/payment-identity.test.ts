@@ -1,11 +1,12 @@
 import assert from "node:assert/strict";
-import { generateKeyPairSync, randomUUID } from "node:crypto";
+import { createHash, generateKeyPairSync, randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, beforeEach, test, type TestContext } from "node:test";
 import { Cluster } from "../src/cluster.js";
+import { encodeI64, encodeUnsigned } from "../src/codec.js";
 import { SigningContext } from "../src/crypto.js";
 import type { BankClient, Outcome, Transfer } from "../src/index.js";
 import { createItem, encodeItem, Kind, NO_CONTENT } from "../src/transfer.js";
@@ -23,7 +24,7 @@ let client: BankClient;
 beforeEach((context) => {
   process.env.XDG_STATE_HOME = mkdtempSync(join(directory, "test-"));
   region = new ScriptedRegion(context as TestContext);
-  client = region.openClient();
+  client = region.openClient({ resendIndexFile: writeResendIndex([]) });
 });
 after(() => rmSync(directory, { recursive: true }));
 
@@ -38,6 +39,22 @@ async function submitPayment(id: string, fields: Partial<Transfer> = {}): Promis
 
 async function cancelPayment(id: string, alternateId?: string): Promise<string> {
   return formatOutcome(await client.cancelTransfer({ id, alternateId }, Infinity));
+}
+
+/** Writes an index with one payment under the ID `third` for each of the ascending `amounts`. */
+function writeResendIndex(amounts: bigint[], bankId = 1): string {
+  const records = Buffer.concat(
+    amounts.flatMap((amount) => [
+      ...[CONTENT.payerAccount, CONTENT.payeeAccount, amount].map(encodeI64),
+      Buffer.from(CONTENT.currency),
+      encodeI64(7n),
+      Buffer.from(third.replaceAll("-", ""), "hex"),
+    ]),
+  );
+  const hash = createHash("sha256").update(Buffer.alloc(32)).update(encodeUnsigned(bankId, 4));
+  const file = join(directory, randomUUID());
+  writeFileSync(file, Buffer.concat([records, hash.update(records).digest()]));
+  return file;
 }
 
 function recordClaim(id: string, reference: string): void {
@@ -173,7 +190,7 @@ test("does not pay a UUID that release 0.1.0 paid without hyphens", async () => 
 
 test("refuses a new UETR beside a reused TxId that an earlier release paid alone", async () => {
   region.hasBankStartedMigrated = false;
-  client = region.openClient({ keyPolicy: "uetr_only" });
+  client = region.openClient({ keyPolicy: "uetr_only", resendIndexFile: writeResendIndex([]) });
   region.recordItem(createItem({ ...CONTENT, id: second }));
 
   assert.equal(await submitPayment(first, { alternateId: second }), "refused ID_AMBIGUOUS");
@@ -182,6 +199,31 @@ test("refuses a new UETR beside a reused TxId that an earlier release paid alone
   assert.equal(await submitPayment(randomUUID(), { alternateId: third }), "saved 0");
   assert.equal(await submitPayment(randomUUID(), { alternateId: third }), "saved 0");
   assert.equal(region.paymentCount, 3);
+});
+
+test("refuses a possible resend of a payment whose TxId is unrecorded", async () => {
+  region.hasBankStartedMigrated = false;
+  client = region.openClient({ resendIndexFile: writeResendIndex([4n, 5n, 200n]) });
+
+  assert.equal(await submitPayment(first, { alternateId: second }), "refused ID_AMBIGUOUS");
+  assert.equal(await cancelPayment(first, second), "refused ID_AMBIGUOUS");
+  assert.equal(region.paymentCount, 0);
+  assert.equal(await submitPayment(randomUUID()), "saved 0");
+  assert.equal(
+    await submitPayment(randomUUID(), { alternateId: randomUUID(), amount: 6n }),
+    "saved 0",
+  );
+  assert.equal(await submitPayment(first, { alternateId: second, confirmNew: true }), "saved 0");
+  assert.equal(await submitPayment(first, { alternateId: second }), "saved 0");
+  assert.equal(region.paymentCount, 3);
+});
+
+test("refuses a new UETR and TxId without this bank's resend index", async () => {
+  region.hasBankStartedMigrated = false;
+  for (const resendIndexFile of [undefined, join(directory, "missing"), writeResendIndex([], 2)]) {
+    client = region.openClient({ resendIndexFile });
+    assert.equal(await submitPayment(first, { alternateId: second }), "refused ID_AMBIGUOUS");
+  }
 });
 
 test("consults the bank's history until f + 1 voters say that it has none", () => {

@@ -27,6 +27,8 @@ import org.junit.jupiter.api.io.TempDir;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class UetrOnlyResendTest {
   private static final String SUBMIT = "transfer submit --from 1 --to 2 --amount 1 --currency EUR";
+  private static final String SUBMIT_OTHER_AMOUNT = SUBMIT.replace("--amount 1", "--amount 2");
+  private static final String OLD_UETR = "3f2b8c1e-5d4a-4b6f-9a7c-000000000001";
   private static final UUID OLD_ID = PaymentKeys.deriveFromTransactionId("OLD");
   private static final String LETTER_UUID = "a0000000-0000-4000-8000-00000000000b";
   private static final UUID NAME_KEY =
@@ -47,6 +49,10 @@ class UetrOnlyResendTest {
     network.writeProfile("bank", "lagos", "bank_id = 1\nstate_file = 'operator.state'");
     assertCommand(SUBMIT + " --id " + OLD_ID, 0, "result ok");
     assertCommand(SUBMIT + " --id " + NAME_KEY, 0, "result ok");
+    assertCommand(
+        SUBMIT_OTHER_AMOUNT + " --id " + OLD_UETR + " --reference " + "0a".repeat(16),
+        0,
+        "result ok");
     network.runApprovedCommand("rules", "activate", 4);
     runCommand("bank", "migrate", "--uetr-only", "--profile", profileFile);
   }
@@ -67,6 +73,33 @@ class UetrOnlyResendTest {
     assertCommand("transfer cancel --id " + OLD_ID, 1, "Not cancelled");
     assertCommand(SUBMIT + idOption, 0, "result ok");
     assertCommand(SUBMIT + idOption + " --tx-id OLD", 0, "result ok");
+  }
+
+  @Test
+  void commandsRejectAResendOfAnUnrecordedTxIdUntilItIsConfirmed() {
+    String idOptions = " --tx-id UNRECORDED --id " + UUID.randomUUID();
+
+    assertCommand(SUBMIT_OTHER_AMOUNT + idOptions, 1, OLD_UETR);
+    assertCommand("transfer cancel" + idOptions, 1, OLD_UETR);
+
+    assertCommand(SUBMIT_OTHER_AMOUNT + idOptions + " --confirm-new", 0, "result ok");
+    assertCommand(SUBMIT_OTHER_AMOUNT + " --id " + "1b".repeat(16), 0, "result ok");
+  }
+
+  @Test
+  void gatewayRejectsAResendOfAnUnrecordedTxIdUntilItIsConfirmed()
+      throws IOException, InterruptedException {
+    String keys = "{'transfer_id':'" + UUID.randomUUID() + "','tx_id':'UNRECORDED'";
+    String content = ",'payer_account':1,'payee_account':2,'amount':'2','currency':'EUR'}";
+    try (GatewayProcess gateway = new GatewayProcess(profileFile)) {
+      gateway.waitUntilReady();
+
+      assertPost(gateway, "/v1/transfers", keys + content, 400, OLD_UETR);
+      assertPost(gateway, "/v1/cancellations", keys + "}", 400, OLD_UETR);
+      assertPost(
+          gateway, "/v1/transfers", keys + ",'confirm_new':'no'" + content, 400, "true or false");
+      assertPost(gateway, "/v1/transfers", keys + ",'confirm_new':true" + content, 200, "saved");
+    }
   }
 
   @Test

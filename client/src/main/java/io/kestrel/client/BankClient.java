@@ -2,6 +2,8 @@ package io.kestrel.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.client.legacy.ResendCheck;
+import io.kestrel.client.legacy.ResendIndex;
 import io.kestrel.client.session.CallContext;
 import io.kestrel.client.session.CallFailedException;
 import io.kestrel.client.session.ClusterSession;
@@ -19,6 +21,7 @@ import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.Group;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -33,12 +36,19 @@ public final class BankClient extends AccountReader {
 
   private final BankQueue bank;
   private final KeyPolicy keyPolicy;
+  private final ResendCheck resendCheck;
   private final long timeoutNanos;
 
-  BankClient(ConnectionCore core, Duration timeout, BankQueue bank, KeyPolicy keyPolicy) {
+  BankClient(
+      ConnectionCore core,
+      Duration timeout,
+      BankQueue bank,
+      KeyPolicy keyPolicy,
+      ResendCheck resendCheck) {
     super(core, timeout);
     this.bank = bank;
     this.keyPolicy = keyPolicy;
+    this.resendCheck = resendCheck;
     this.timeoutNanos = timeout.toNanos();
   }
 
@@ -48,7 +58,7 @@ public final class BankClient extends AccountReader {
 
   /** Returns a client of the same bank whose calls have another deadline. */
   public BankClient withTimeout(Duration timeout) {
-    return new BankClient(core, timeout, bank, keyPolicy);
+    return new BankClient(core, timeout, bank, keyPolicy, resendCheck);
   }
 
   /**
@@ -57,7 +67,32 @@ public final class BankClient extends AccountReader {
    * release paid under that {@code TxId} alone, a new UETR is refused with {@code ID_AMBIGUOUS}.
    */
   public BankClient withKeyPolicy(KeyPolicy newKeyPolicy) {
-    return new BankClient(core, getTimeout(), bank, requireNonNull(newKeyPolicy, "keyPolicy"));
+    return new BankClient(
+        core, getTimeout(), bank, requireNonNull(newKeyPolicy, "keyPolicy"), resendCheck);
+  }
+
+  /**
+   * Returns a client of the same bank that compares each transfer with an unrecorded UETR and
+   * {@code TxId} with {@code indexFile}, which {@code kestrel bank migrate} writes. A possible
+   * resend is refused with {@code ID_AMBIGUOUS}; without the file, every such transfer is. A bank
+   * that started migrated needs none.
+   */
+  public BankClient withResendIndex(Path indexFile) {
+    ResendIndex index =
+        new ResendIndex(
+            requireNonNull(indexFile, "indexFile"), core.getSigning().networkId(), getBankId());
+    return new BankClient(
+        core, getTimeout(), bank, keyPolicy, new ResendCheck(index, resendCheck.isConfirmedNew()));
+  }
+
+  /**
+   * Returns a client of the same bank that skips the comparison of {@link #withResendIndex}. The
+   * caller states that its transfers resend no payment from before the bank's migration under a new
+   * UETR or {@code TxId}.
+   */
+  public BankClient withConfirmedNew() {
+    return new BankClient(
+        core, getTimeout(), bank, keyPolicy, new ResendCheck(resendCheck.index(), true));
   }
 
   /**
@@ -101,7 +136,7 @@ public final class BankClient extends AccountReader {
    * payment with other content is a conflict.
    */
   public CompletableFuture<Outcome> cancelTransfer(Transfer transfer) {
-    return core.getSubmitter().cancel(bank, transfer, keyPolicy, timeoutNanos);
+    return core.getSubmitter().cancel(bank, transfer, keyPolicy, resendCheck, timeoutNanos);
   }
 
   /** Reads the bank's migration and key policy. */
@@ -174,7 +209,8 @@ public final class BankClient extends AccountReader {
 
   private CompletableFuture<Outcome> submitTransfer(Transfer transfer, boolean isResubmission) {
     requireSubmittable(requireNonNull(transfer, "transfer"));
-    return core.getSubmitter().submit(bank, transfer, keyPolicy, timeoutNanos, isResubmission);
+    return core.getSubmitter()
+        .submit(bank, transfer, keyPolicy, resendCheck, timeoutNanos, isResubmission);
   }
 
   /** A transfer that no request can hold would fail the transfers that share its request. */

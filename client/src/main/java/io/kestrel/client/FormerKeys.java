@@ -31,9 +31,15 @@ record FormerKeys(@Nullable UUID nameKey, @Nullable UUID reusedTxIdKey) {
 
   /** Returns the alternate ID of {@code transfer} if {@code keyPolicy} omits it, or else null. */
   static @Nullable UUID findReusedTxIdKey(Transfer transfer, KeyPolicy keyPolicy) {
+    return keyPolicy == KeyPolicy.UETR_ONLY ? findTxIdKey(transfer) : null;
+  }
+
+  /**
+   * Returns the alternate ID of {@code transfer} unless it is derived from the ID, or else null.
+   */
+  static @Nullable UUID findTxIdKey(Transfer transfer) {
     UUID key = transfer.alternateId();
-    return keyPolicy == KeyPolicy.UETR_ONLY
-            && key != null
+    return key != null
             && !transfer.hasDerivedId()
             && !key.equals(PaymentKeys.findFirstReleaseKey(transfer.id()))
         ? key

@@ -112,6 +112,21 @@ final class HistoryCheck {
       follower.acceptEntry(submission, id, nameEntry);
     } else if (txIdPayment != null) {
       submission.finish(createAmbiguityRefusal(id, txIdPayment));
+    } else {
+      refusePossibleResend(submission, entries);
+    }
+  }
+
+  /** Requires an unrecorded ID. A recorded alternate ID cannot pay again, unless it is a claim. */
+  private static void refusePossibleResend(
+      Submission submission, Map<UUID, TransferReceipt> entries) {
+    boolean isRecorded =
+        submission.getIds().stream()
+            .map(entries::get)
+            .anyMatch(entry -> entry != null && !LegacyClaims.isClaim(entry.getTransfer()));
+    String refusal = isRecorded ? null : submission.findResendRefusal();
+    if (refusal != null) {
+      submission.finish(new Outcome.Refused(ErrorCode.ID_AMBIGUOUS, refusal));
     }
   }
 

@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.client.legacy.ResendCheck;
 import io.kestrel.client.session.CallContext;
 import io.kestrel.client.session.ClusterSession;
 import io.kestrel.client.session.Router;
@@ -127,6 +128,8 @@ final class PaymentFollower {
             submission.getBank(),
             transfer,
             KeyPolicy.UETR_AND_TX_ID,
+            // The alternate ID of a correction is recorded, so it moves no money.
+            new ResendCheck(null, /* isConfirmedNew= */ true),
             timeoutNanos,
             /* isResubmission= */ true)
         .thenAccept(

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.client.legacy.ResendCheck;
 import io.kestrel.client.session.CallContext;
 import io.kestrel.client.session.ClusterSession;
 import io.kestrel.client.state.Adoption;
@@ -111,7 +112,7 @@ public final class RegionConnection implements AutoCloseable {
     if (!core.mayHaveHistory()) {
       bank.markStartedMigrated();
     }
-    return new BankClient(core, timeout, bank, KeyPolicy.UETR_AND_TX_ID);
+    return new BankClient(core, timeout, bank, KeyPolicy.UETR_AND_TX_ID, ResendCheck.WITHOUT_INDEX);
   }
 
   public AuditorClient openAuditor(Signer signer) {

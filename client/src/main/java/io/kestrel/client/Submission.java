@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.client.legacy.ResendCheck;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
@@ -31,6 +32,7 @@ final class Submission {
 
   private final List<UUID> ids;
   private final @Nullable UUID reusedTxIdKey;
+  private final ResendCheck resendCheck;
   private final long timeoutNanos;
   private final OutcomeReporter reporter;
   private final CompletableFuture<Outcome> future = new CompletableFuture<>();
@@ -53,6 +55,7 @@ final class Submission {
       Transfer transfer,
       Transfer payment,
       KeyPolicy keyPolicy,
+      ResendCheck resendCheck,
       long timeoutNanos,
       boolean isResubmission,
       OutcomeReporter reporter) {
@@ -61,6 +64,7 @@ final class Submission {
     this.transfer = reusedTxIdKey == null ? transfer : transfer.withAlternateId(null);
     this.payment = reusedTxIdKey == null ? payment : payment.withAlternateId(null);
     this.ids = new PaymentKeys(transfer.id(), this.transfer.alternateId()).toList();
+    this.resendCheck = resendCheck;
     this.timeoutNanos = timeoutNanos;
     this.isResubmission = isResubmission;
     this.reporter = reporter;
@@ -127,6 +131,12 @@ final class Submission {
     return ids.size() == 1 && getFormerKeys().isEmpty()
         ? List.of()
         : Stream.concat(ids.stream(), getFormerKeys().toList().stream()).toList();
+  }
+
+  /** Applies the {@link ResendCheck} if the caller passed a UETR and a {@code TxId}. */
+  @Nullable String findResendRefusal() {
+    boolean hasTxId = reusedTxIdKey != null || FormerKeys.findTxIdKey(payment) != null;
+    return hasTxId ? resendCheck.findRefusal(payment) : null;
   }
 
   /** In an outage, a submission can get the entries of its own keys before its history check. */

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.client.legacy.ResendCheck;
 import io.kestrel.client.session.ClusterSession;
 import io.kestrel.client.session.Failures;
 import io.kestrel.client.session.ReplicaLink;
@@ -110,16 +111,28 @@ final class Submitter {
       BankQueue bank,
       Transfer transfer,
       KeyPolicy keyPolicy,
+      ResendCheck resendCheck,
       long timeoutNanos,
       boolean isResubmission) {
     return addSubmission(
         new Submission(
-            bank, transfer, transfer, keyPolicy, timeoutNanos, isResubmission, reporter));
+            bank,
+            transfer,
+            transfer,
+            keyPolicy,
+            resendCheck,
+            timeoutNanos,
+            isResubmission,
+            reporter));
   }
 
   /** Runs on any thread. */
   CompletableFuture<Outcome> cancel(
-      BankQueue bank, Transfer payment, KeyPolicy keyPolicy, long timeoutNanos) {
+      BankQueue bank,
+      Transfer payment,
+      KeyPolicy keyPolicy,
+      ResendCheck resendCheck,
+      long timeoutNanos) {
     Transfer cancellation =
         Transfer.createCancellation(payment.id(), payment.alternateId())
             .withDerivedId(payment.hasDerivedId());
@@ -129,6 +142,7 @@ final class Submitter {
             cancellation,
             payment,
             keyPolicy,
+            resendCheck,
             timeoutNanos,
             /* isResubmission= */ false,
             reporter));

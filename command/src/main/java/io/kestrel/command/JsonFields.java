@@ -87,6 +87,15 @@ public final class JsonFields {
     return requireNonNullElse(findText(object, "reference"), "").getBytes(UTF_8);
   }
 
+  /** Returns an optional boolean, or false. */
+  public static boolean getFlag(JsonNode object, String key) {
+    if (!object.hasNonNull(key)) {
+      return false;
+    }
+    requireValue(object.path(key).isBoolean(), object, key, "true or false");
+    return object.path(key).booleanValue();
+  }
+
   /** Returns an optional string, or null. */
   public static @Nullable String findText(JsonNode object, String key) {
     if (!object.hasNonNull(key)) {

@@ -16,9 +16,26 @@ import org.jspecify.annotations.Nullable;
  * @param possibleKeys every key that the user's text can mean; the first is {@code keys.id()}
  * @param hasUuid whether the user gave a UUID, under which any release has recorded the payment
  * @param hasTransactionId whether the user gave a text as an ISO 20022 {@code TxId}
+ * @param isConfirmedNew whether to skip the comparison with the bank's resend index
  */
 public record PaymentIdentifier(
-    PaymentKeys keys, List<UUID> possibleKeys, boolean hasUuid, boolean hasTransactionId) {
+    PaymentKeys keys,
+    List<UUID> possibleKeys,
+    boolean hasUuid,
+    boolean hasTransactionId,
+    boolean isConfirmedNew) {
+  private PaymentIdentifier(
+      PaymentKeys keys, List<UUID> possibleKeys, boolean hasUuid, boolean hasTransactionId) {
+    this(keys, possibleKeys, hasUuid, hasTransactionId, false);
+  }
+
+  /** Returns this identifier with the user's confirmation, if {@code isConfirmed}. */
+  public PaymentIdentifier withConfirmation(boolean isConfirmed) {
+    return isConfirmed
+        ? new PaymentIdentifier(keys, possibleKeys, hasUuid, hasTransactionId, true)
+        : this;
+  }
+
   /**
    * Parses the identifiers of a submission or a cancellation, or throws IllegalArgumentException.
    */
@@ -46,8 +63,13 @@ public record PaymentIdentifier(
       }
       return new PaymentIdentifier(keys, keys.toList(), true, false);
     }
+    // Both keys are derived from one identifier, so they are no pair of a UETR and a TxId.
     return new PaymentIdentifier(
-        PaymentKeys.parseId(id), PaymentKeys.listKeys(id), PaymentKeys.findUuid(id) != null, false);
+        PaymentKeys.parseId(id),
+        PaymentKeys.listKeys(id),
+        PaymentKeys.findUuid(id) != null,
+        false,
+        true);
   }
 
   /** Parses any one identifier of a payment, for a look-up, or throws IllegalArgumentException. */

@@ -38,6 +38,7 @@ public final class PaymentKeySelector {
    * @throws InputException if the keys may miss an earlier submission of the payment
    */
   public BankClient selectClient(PaymentIdentifier identifier) {
+    BankClient client = identifier.isConfirmedNew() ? bank.withConfirmedNew() : bank;
     if (identifier.hasTransactionId()) {
       BankIdentity identity = requireCoverage(identifier);
       if (identity.isMigrated() && identity.keyPolicy() == null) {
@@ -47,12 +48,12 @@ public final class PaymentKeySelector {
         requireCoverage(identifier);
       }
       if (identity.keyPolicy() == KeyPolicy.UETR_ONLY) {
-        return bank.withKeyPolicy(KeyPolicy.UETR_ONLY);
+        return client.withKeyPolicy(KeyPolicy.UETR_ONLY);
       }
     } else if (!identifier.hasUuid()) {
       requireCoverage(identifier);
     }
-    return bank;
+    return client;
   }
 
   /**

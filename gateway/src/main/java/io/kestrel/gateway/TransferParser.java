@@ -21,12 +21,14 @@ final class TransferParser {
   private static final int MAX_TREE_BYTES_PER_TOKEN = 96;
   static final int MAX_TREE_BYTES = JsonFields.MAX_TOKEN_COUNT * MAX_TREE_BYTES_PER_TOKEN;
 
-  private static final List<String> ID_KEYS = List.of("transfer_id", "alternate_id", "tx_id");
+  private static final List<String> ID_KEYS =
+      List.of("transfer_id", "alternate_id", "tx_id", "confirm_new");
   private static final List<String> KEYS =
       List.of(
           "transfer_id",
           "alternate_id",
           "tx_id",
+          "confirm_new",
           "details_hash",
           "payer_account",
           "payee_account",
@@ -89,7 +91,8 @@ final class TransferParser {
                 object, "transfer_id", "a UUID, which you store and reuse in retries")
             : JsonFields.findText(object, "transfer_id");
     return PaymentIdentifier.parseFields(
-        id, JsonFields.findText(object, "alternate_id"), transactionId);
+            id, JsonFields.findText(object, "alternate_id"), transactionId)
+        .withConfirmation(JsonFields.getFlag(object, "confirm_new"));
   }
 
   static Payment parseObject(JsonNode object, String errorPrefix) {

@@ -23,7 +23,8 @@ final class SdkLedgerClient implements LedgerClient {
   private final LookupSizer lookupSizer = new LookupSizer(System::nanoTime);
 
   SdkLedgerClient(BankClient bank) {
-    this.bank = bank;
+    // EarlierPayments holds the possible resends, and also compares their EndToEndIds.
+    this.bank = bank.withConfirmedNew();
   }
 
   @Override

@@ -32,6 +32,12 @@ final class PaymentIdOptions {
       description = "A second ID of the same payment, instead of --tx-id.")
   private @Nullable String alternateId;
 
+  @Option(
+      names = "--confirm-new",
+      description =
+          "State that this UETR and TxId resend no payment from before the bank's migration.")
+  private boolean isConfirmedNew;
+
   static void requireDecodedText(String optionName, @Nullable String text) {
     if (text != null && text.contains(REPLACEMENT_CHARACTER)) {
       throw new InputException(
@@ -52,7 +58,8 @@ final class PaymentIdOptions {
   PaymentIdentifier parseIdentifier() {
     requireDecodedText("--tx-id", transactionId);
     try {
-      return PaymentIdentifier.parseFields(id, alternateId, transactionId);
+      return PaymentIdentifier.parseFields(id, alternateId, transactionId)
+          .withConfirmation(isConfirmedNew);
     } catch (IllegalArgumentException exception) {
       throw new InputException(exception);
     }

@@ -49,7 +49,13 @@ final class TransferSubmitCommand implements Callable<Integer> {
       List.of("--from", "--to", "--amount", "--currency");
   private static final List<String> OPTIONAL_OPTIONS =
       List.of(
-          "--id", "--tx-id", "--alternate-id", "--details-hash", "--reference", "--receipt-file");
+          "--id",
+          "--tx-id",
+          "--alternate-id",
+          "--confirm-new",
+          "--details-hash",
+          "--reference",
+          "--receipt-file");
 
   @Spec private CommandSpec command;
 

@@ -13,6 +13,7 @@ import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.support.InputException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,16 @@ public final class ProfileConnection implements AutoCloseable {
     this.reader =
         bankId == null
             ? connection.openAuditor(signer)
-            : connection.openBank(bankId, profile.keyId(), signer);
+            : connection
+                .openBank(bankId, profile.keyId(), signer)
+                .withResendIndex(deriveResendIndexFile(profile, connection.getNetworkId()));
+  }
+
+  /** Profiles of several banks or networks may share the directory. */
+  public static Path deriveResendIndexFile(ClientProfile profile, Hash networkId) {
+    return profile
+        .stateFile()
+        .resolveSibling("resend-index-%.16s-%d".formatted(networkId, profile.bankId()));
   }
 
   public ClientProfile getProfile() {

@@ -6,6 +6,7 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.BankIdentity;
 import io.kestrel.client.Feed;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.legacy.ResendIndex;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.ProgressBar;
@@ -31,13 +32,17 @@ import picocli.CommandLine.Option;
     description = {
       "As a bank, refuse its programs from before 0.4.0, and index what they paid.",
       "This cannot be undone. Repeat it after an interruption, and on each machine that submits"
-          + " files."
+          + " payments."
     },
     footer = "%nExample:%n  kestrel bank migrate --profile bank.toml")
 public final class BankMigrateCommand implements Callable<Integer> {
-  /** {@code indexDirectory} is null for a bank that started migrated. */
+  /** The paths are null for a bank that started migrated. */
   record Result(
-      int bankId, long migrationPosition, String keyPolicy, @Nullable Path indexDirectory) {}
+      int bankId,
+      long migrationPosition,
+      String keyPolicy,
+      @Nullable Path indexDirectory,
+      @Nullable Path resendIndexFile) {}
 
   @Option(
       names = "--uetr-only",
@@ -70,13 +75,15 @@ public final class BankMigrateCommand implements Callable<Integer> {
       }
       long position = identity.migrationPosition();
       Path directory = position == 0 ? null : buildIndex(connection, position);
+      Path resendIndexFile = directory == null ? null : writeResendIndex(connection, directory);
       output.print(
-          new Result(bank.getBankId(), position, policy.getName(), directory),
+          new Result(bank.getBankId(), position, policy.getName(), directory, resendIndexFile),
           directory == null
               ? "Bank %d started migrated, and has key_policy=%s."
                   .formatted(bank.getBankId(), policy.getName())
-              : "Bank %d is migrated since position %d, with key_policy=%s. Its earlier payments are indexed in %s"
-                  .formatted(bank.getBankId(), position, policy.getName(), directory));
+              : "Bank %d is migrated since position %d, with key_policy=%s. Its earlier payments are indexed in %s%nIts resend index, for SDK and TypeScript programs, is %s"
+                  .formatted(
+                      bank.getBankId(), position, policy.getName(), directory, resendIndexFile));
       return ExitCode.OK;
     }
   }
@@ -100,7 +107,7 @@ public final class BankMigrateCommand implements Callable<Integer> {
         .getProfile()
         .stateFile()
         .resolveSibling(
-            "migration-v1-%016x".formatted(TransferIds.computeHash("index", migration)));
+            "migration-v2-%016x".formatted(TransferIds.computeHash("index", migration)));
   }
 
   private Path buildIndex(ProfileConnection connection, long position) throws IOException {
@@ -108,6 +115,17 @@ public final class BankMigrateCommand implements Callable<Integer> {
     FeedIndexer.buildIndex(
         directory, position, (first, end, consumer) -> readPages(connection, first, end, consumer));
     return directory;
+  }
+
+  private static Path writeResendIndex(ProfileConnection connection, Path directory)
+      throws IOException {
+    Path file =
+        ProfileConnection.deriveResendIndexFile(connection.getProfile(), connection.getNetworkId());
+    try (LegacyIndex index = new LegacyIndex(directory, /* isWritable= */ false)) {
+      new ResendIndex(file, connection.getNetworkId(), connection.getBank().getBankId())
+          .writeFile(index::writeResendRecords);
+    }
+    return file;
   }
 
   private void readPages(

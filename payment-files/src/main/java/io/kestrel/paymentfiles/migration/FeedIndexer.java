@@ -90,7 +90,7 @@ public final class FeedIndexer {
     }
     LegacyFormat.Tag tag = LegacyFormat.findTag(transfer);
     index.putTransactionIfAbsent(
-        TransferIds.formatContent(transfer),
+        transfer,
         entry.getPosition(),
         new LegacyIndex.Transaction(
             transfer.id(),

@@ -1,8 +1,13 @@
 package io.kestrel.paymentfiles.migration;
 
+import io.kestrel.client.legacy.ResendIndex;
 import io.kestrel.command.CommandFailure;
+import io.kestrel.paymentfiles.TransferIds;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.transfer.Transfer;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -59,7 +64,11 @@ final class LegacyIndex implements AutoCloseable {
     /** The ID of a payment that may be a row of a batch. */
     ROW_IDS,
     /** A {@link RowKind}, a content, and the last byte of the ID of such a payment. */
-    ROW_CONTENTS
+    ROW_CONTENTS,
+    /**
+     * A record of the {@link ResendIndex}, for each {@link Transaction} without {@code hasUetr}.
+     */
+    RESEND_RECORDS
   }
 
   private static final byte[] NO_VALUE = new byte[0];
@@ -138,9 +147,15 @@ final class LegacyIndex implements AutoCloseable {
   }
 
   /** A resumed scan repeats entries whose later claims it has indexed, so the first value stays. */
-  void putTransactionIfAbsent(String content, long position, Transaction transaction) {
+  void putTransactionIfAbsent(Transfer payment, long position, Transaction transaction) {
+    String content = TransferIds.formatContent(payment);
     if (findTransaction(content, position) != null) {
       return;
+    }
+    if (!transaction.hasUetr) {
+      putValue(
+          createKey(Table.RESEND_RECORDS).writeRaw(ResendIndex.encodeRecord(payment, position)),
+          NO_VALUE);
     }
     putValue(
         createKey(Table.TRANSACTIONS).writeString(content).writeLong(position),
@@ -149,6 +164,19 @@ final class LegacyIndex implements AutoCloseable {
             .writeBoolean(transaction.hasUetr)
             .writeBoolean(transaction.isSettled)
             .toByteArray());
+  }
+
+  void writeResendRecords(OutputStream output) throws IOException {
+    byte[] prefix = createKey(Table.RESEND_RECORDS).toByteArray();
+    try (RocksIterator iterator = database.newIterator()) {
+      iterator.seek(prefix);
+      for (ByteReader key = readKeySuffix(iterator, prefix);
+          key != null;
+          key = readKeySuffix(iterator, prefix)) {
+        output.write(key.readRaw(ResendIndex.RECORD_BYTES));
+        iterator.next();
+      }
+    }
   }
 
   /** Passes the pacs.008 payments with {@code content} to {@code visitor} while it returns true. */

@@ -11,6 +11,7 @@ import io.kestrel.client.BankIdentity;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.Verified;
+import io.kestrel.client.legacy.ResendIndex;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.Rules;
@@ -18,13 +19,18 @@ import io.kestrel.protocol.transfer.Generations;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.Transfer;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class BankMigrationTest extends PaymentScenario {
@@ -32,8 +38,72 @@ final class BankMigrationTest extends PaymentScenario {
   private static final UUID NAME_KEY =
       PaymentKeys.deriveKey("id", "A000000000004000800000000000000B");
 
+  @TempDir private Path directory;
+
   BankMigrationTest() {
     super(Rules.V3);
+  }
+
+  @BeforeEach
+  void writeEmptyResendIndex() throws IOException {
+    bank = bank.withResendIndex(writeResendIndex(0));
+  }
+
+  @Override
+  BankClient openOtherClient() {
+    return super.openOtherClient().withResendIndex(directory.resolve("index"));
+  }
+
+  /**
+   * Writes an index with a payment under {@code UETR} for each of the ascending {@code amounts}.
+   */
+  private Path writeResendIndex(int bankId, long... amounts) throws IOException {
+    Path file = directory.resolve("index");
+    new ResendIndex(file, simulation.getGenesis().getNetworkId(), bankId)
+        .writeFile(
+            output -> {
+              for (long amount : amounts) {
+                output.write(ResendIndex.encodeRecord(createPayment(UETR, amount, ""), 7));
+              }
+            });
+    return file;
+  }
+
+  @ParameterizedTest
+  @EnumSource(KeyPolicy.class)
+  void possibleResendUnderANewUetrNeedsAConfirmation(KeyPolicy policy) throws IOException {
+    assertSaved(submitTransfer(createPayment(UETR, null)), OK);
+    activateLatestRules();
+    await(bank.migrateBank(policy));
+    bank = bank.withKeyPolicy(policy).withResendIndex(writeResendIndex(0, 9, 10, 200));
+    Transfer resend = createPayment(OTHER_UETR, TX_ID);
+    Transfer otherAmount = createPayment(LETTER_UUID, 11, "");
+    simulation.getBanks().recordSigned(otherAmount);
+    simulation.getBanks().recordSigned(resend.withAlternateId(null));
+
+    assertRefused(submitTransfer(resend), ErrorCode.ID_AMBIGUOUS);
+    assertRefused(cancelKeys(OTHER_UETR, TX_ID), ErrorCode.ID_AMBIGUOUS);
+    assertRefused(await(bank.cancelTransfer(resend)), ErrorCode.ID_AMBIGUOUS);
+    assertThat(getPaidAmount()).isEqualTo(10);
+
+    assertSaved(submitTransfer(otherAmount.withAlternateId(OTHER_TX_ID)), OK);
+    assertSaved(await(bank.withConfirmedNew().submit(resend)), OK);
+    assertSaved(submitTransfer(resend), OK);
+    assertThat(getPaidAmount()).isEqualTo(31);
+  }
+
+  @Test
+  void onlyANewUetrWithATxIdNeedsTheResendIndex() throws IOException {
+    migrateBank();
+    for (BankClient client :
+        List.of(
+            super.openOtherClient(),
+            bank.withResendIndex(directory.resolve("missing")),
+            bank.withResendIndex(writeResendIndex(1)))) {
+      assertRefused(
+          await(startSubmission(client, createPayment(UETR, TX_ID))), ErrorCode.ID_AMBIGUOUS);
+      assertSaved(await(startSubmission(client, createPayment(LETTER_UUID, null))), OK);
+    }
   }
 
   @ParameterizedTest

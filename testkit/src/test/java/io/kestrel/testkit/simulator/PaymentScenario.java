@@ -29,7 +29,7 @@ abstract class PaymentScenario {
   static final UUID OTHER_TX_ID = new UUID(2, 2);
 
   final Simulation simulation;
-  final BankClient bank;
+  BankClient bank;
 
   PaymentScenario(int rulesVersion) {
     simulation = new Simulation(SimulationSettings.create(1, 4), rulesVersion).start();
@@ -44,7 +44,7 @@ abstract class PaymentScenario {
     return new Transfer(id, 0, 1, amount, "EUR", reference.getBytes(US_ASCII));
   }
 
-  final BankClient openOtherClient() {
+  BankClient openOtherClient() {
     Signer signer = Signer.create(FastSignatureScheme.INSTANCE, simulation.getKeys().getBankKey(0));
     return simulation.openConnection("other", 0).openBank(0, 0, signer);
   }

@@ -1,0 +1,21 @@
+# A payment of 0.1.0 was paid again outside a file under a new UETR
+
+**Symptom.** 0.1.0 paid a pacs.008 transaction under its UETR. The SDK, the gateway, the command line and the TypeScript client paid a resend with the same `TxId` and a new UETR.
+
+**Cause.** 0.1.0 recorded no `TxId` beside a UETR, so no look-up by ID finds the payment. Only payment files compared content, through the migration's RocksDB index.
+
+**Fix.** `kestrel bank migrate` exports the payments for which files hold a new UETR into one sorted file, the resend index. `HistoryCheck` searches it for every Java interface, and `resend-index.ts` for TypeScript.
+A missing, corrupt or foreign index refuses the transfer. A payment file has the `EndToEndId`, so it narrows the same set further.
+
+| option | result |
+| --- | --- |
+| A ledger key for each old content | It needs no local file, but those keys are claims: up to one entry for each old payment. |
+| Each client scans the feed | Every start of a process would cost time in proportion to the history. The TypeScript client reads no feeds. |
+| The SDK opens the RocksDB index | A native library in every bank's program, in two languages. |
+| Only payments whose ID has the form of a UETR | Fewer refusals. But 0.2.0 acknowledged a UETR that a resend added to a `TxId`, and recorded nothing, so a resend that keeps only that UETR would be paid again. |
+| **A sorted file with a checksum** | One binary search, only for a bank with a history, and only if both keys are unrecorded. |
+
+**Cost.** A recurring amount between the same accounts needs a confirmation each time, since a single transfer has no `EndToEndId`.
+
+**Tests.** `BankMigrationTest.possibleResendUnderANewUetrNeedsAConfirmation` and `onlyANewUetrWithATxIdNeedsTheResendIndex`, `UetrOnlyResendTest`, and `payment-identity.test.ts`.
+The other tests of a bank with a history now give their client an empty index; their assertions are unchanged.
