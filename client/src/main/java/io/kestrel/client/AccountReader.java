@@ -1,7 +1,15 @@
 package io.kestrel.client;
 
-import io.kestrel.client.session.CallContext;
-import io.kestrel.client.session.Failures;
+import io.kestrel.client.internal.ConnectionCore;
+import io.kestrel.client.internal.feed.FeedReader;
+import io.kestrel.client.internal.lookup.LookupResults;
+import io.kestrel.client.internal.read.DayReader;
+import io.kestrel.client.internal.read.IdentityReader;
+import io.kestrel.client.internal.read.LedgerReads;
+import io.kestrel.client.internal.read.StatementWalk;
+import io.kestrel.client.internal.session.CallContext;
+import io.kestrel.client.internal.session.Failures;
+import io.kestrel.client.internal.settlement.SettlementReader;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.entry.ResultCode;

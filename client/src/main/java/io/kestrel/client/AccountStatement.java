@@ -61,7 +61,7 @@ public record AccountStatement(
    * Returns the size at which a page ends early. Only entries with the hashes of many duplicates
    * reach it.
    */
-  static long computeMaxPageBytes(int maxCount) {
+  public static long computeMaxPageBytes(int maxCount) {
     return (4 << 20) + 512L * maxCount;
   }
 }

@@ -1,6 +1,8 @@
 package io.kestrel.client;
 
-import io.kestrel.client.session.Principal;
+import io.kestrel.client.internal.ConnectionCore;
+import io.kestrel.client.internal.lookup.LookupResults;
+import io.kestrel.client.internal.session.Principal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

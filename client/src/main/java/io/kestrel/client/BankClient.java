@@ -2,14 +2,18 @@ package io.kestrel.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.client.legacy.ResendCheck;
-import io.kestrel.client.legacy.ResendIndex;
-import io.kestrel.client.session.CallContext;
-import io.kestrel.client.session.CallFailedException;
-import io.kestrel.client.session.ClusterSession;
-import io.kestrel.client.session.Failures;
-import io.kestrel.client.session.Principal;
-import io.kestrel.client.session.Router;
+import io.kestrel.client.internal.ConnectionCore;
+import io.kestrel.client.internal.legacy.ResendCheck;
+import io.kestrel.client.internal.legacy.ResendIndex;
+import io.kestrel.client.internal.lookup.LookupResults;
+import io.kestrel.client.internal.session.CallContext;
+import io.kestrel.client.internal.session.CallFailedException;
+import io.kestrel.client.internal.session.ClusterSession;
+import io.kestrel.client.internal.session.Failures;
+import io.kestrel.client.internal.session.Principal;
+import io.kestrel.client.internal.session.Router;
+import io.kestrel.client.internal.settlement.ReturnSubmitter;
+import io.kestrel.client.internal.submission.BankQueue;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.Hash;

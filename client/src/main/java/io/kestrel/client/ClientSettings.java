@@ -72,7 +72,8 @@ public record ClientSettings(
     requireInRange("timeout", timeout, Duration.ofMillis(1), MAX_TIMEOUT);
   }
 
-  static <T extends Comparable<T>> void requireInRange(String name, T value, T minimum, T maximum) {
+  public static <T extends Comparable<T>> void requireInRange(
+      String name, T value, T minimum, T maximum) {
     if (value.compareTo(minimum) < 0 || value.compareTo(maximum) > 0) {
       throw new IllegalArgumentException(
           "%s=%s, expected %s to %s".formatted(name, value, minimum, maximum));

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.client.internal.read.RangeReceipt;
 import io.kestrel.protocol.entry.CommandEntry;
 import io.kestrel.protocol.entry.ResultCode;
 

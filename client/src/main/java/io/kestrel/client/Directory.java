@@ -9,7 +9,7 @@ import java.util.Optional;
 
 /** The identifiers and settlement accounts that the operators have given to banks. Immutable. */
 public final class Directory {
-  static final Directory EMPTY = new Directory(0, List.of());
+  public static final Directory EMPTY = new Directory(0, List.of());
 
   private final long revision;
   private final List<DirectoryEntry> entries;

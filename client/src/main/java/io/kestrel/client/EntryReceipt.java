@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.client.internal.read.RangeReceipt;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.EntryLayout;
 import io.kestrel.protocol.receipt.Checkpoint;
@@ -49,7 +50,7 @@ public sealed class EntryReceipt permits TransferReceipt, CommandReceipt {
   }
 
   /** Returns the range that this receipt retains in memory. */
-  final RangeReceipt getSharedRange() {
+  public final RangeReceipt getSharedRange() {
     return proof;
   }
 

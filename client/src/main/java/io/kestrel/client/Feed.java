@@ -1,6 +1,8 @@
 package io.kestrel.client;
 
-import io.kestrel.client.session.CallContext;
+import io.kestrel.client.internal.ConnectionCore;
+import io.kestrel.client.internal.feed.FeedReader;
+import io.kestrel.client.internal.session.CallContext;
 import io.kestrel.protocol.api.ErrorCode;
 import java.time.Duration;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.kestrel.client;
 
-import io.kestrel.client.session.Failures;
+import io.kestrel.client.internal.session.Failures;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.entry.ResultCode;
@@ -9,7 +9,7 @@ import io.kestrel.protocol.entry.ResultCode;
 public final class KestrelException extends RuntimeException {
   private final Failure failure;
 
-  KestrelException(Failure failure) {
+  public KestrelException(Failure failure) {
     super(Failures.describe(failure));
     this.failure = failure;
   }

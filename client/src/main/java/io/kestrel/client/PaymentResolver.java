@@ -1,7 +1,8 @@
 package io.kestrel.client;
 
-import io.kestrel.client.legacy.LegacyClaims;
-import io.kestrel.client.legacy.LegacyReferences;
+import io.kestrel.client.internal.legacy.LegacyClaims;
+import io.kestrel.client.internal.legacy.LegacyReferences;
+import io.kestrel.client.internal.lookup.PaymentComparison;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKind;
@@ -104,11 +105,11 @@ public final class PaymentResolver {
     return correction;
   }
 
-  @Nullable TransferReceipt findNearestDuplicate() {
+  public @Nullable TransferReceipt findNearestDuplicate() {
     return duplicates.isEmpty() ? null : duplicates.get(0);
   }
 
-  static boolean hasTakenEffect(TransferReceipt entry) {
+  public static boolean hasTakenEffect(TransferReceipt entry) {
     return entry.getResult().isSuccess() && entry.getResult() != ResultCode.CANCELLED;
   }
 

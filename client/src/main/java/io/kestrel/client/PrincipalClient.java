@@ -1,7 +1,9 @@
 package io.kestrel.client;
 
-import io.kestrel.client.session.CallContext;
-import io.kestrel.client.session.Principal;
+import io.kestrel.client.internal.ConnectionCore;
+import io.kestrel.client.internal.read.StatementPoll;
+import io.kestrel.client.internal.session.CallContext;
+import io.kestrel.client.internal.session.Principal;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.merkle.TreeHead;

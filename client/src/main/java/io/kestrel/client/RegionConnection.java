@@ -1,8 +1,10 @@
 package io.kestrel.client;
 
-import io.kestrel.client.legacy.ResendCheck;
-import io.kestrel.client.session.CallContext;
-import io.kestrel.client.session.ClusterSession;
+import io.kestrel.client.internal.ConnectionCore;
+import io.kestrel.client.internal.legacy.ResendCheck;
+import io.kestrel.client.internal.session.CallContext;
+import io.kestrel.client.internal.session.ClusterSession;
+import io.kestrel.client.internal.submission.BankQueue;
 import io.kestrel.client.state.Adoption;
 import io.kestrel.client.state.ClientState;
 import io.kestrel.client.state.ClientStateStore;

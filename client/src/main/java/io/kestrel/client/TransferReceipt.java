@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.client.internal.read.RangeReceipt;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.entry.BalanceChanges;
 import io.kestrel.protocol.entry.EntryKeys;
@@ -14,7 +15,7 @@ import java.util.UUID;
 
 /** The receipt of a recorded transfer. */
 public final class TransferReceipt extends EntryReceipt {
-  TransferReceipt(RangeReceipt proof, int index) {
+  public TransferReceipt(RangeReceipt proof, int index) {
     super(proof, index);
   }
 
@@ -52,7 +53,7 @@ public final class TransferReceipt extends EntryReceipt {
   }
 
   /** Returns the IDs of {@code bankId} that this entry was the first to record. */
-  List<UUID> listRecordedIds(int bankId) {
+  public List<UUID> listRecordedIds(int bankId) {
     return EntryKeys.listKeys(getEntryBytes()).stream()
         .filter(key -> key.equals(UetrLinks.createLookupKey(bankId, key.idHigh(), key.idLow())))
         .map(key -> new UUID(key.idHigh(), key.idLow()))

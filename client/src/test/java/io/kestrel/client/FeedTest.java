@@ -2,6 +2,8 @@ package io.kestrel.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.internal.feed.FeedBuffer;
+import io.kestrel.client.internal.read.EntryList;
 import io.kestrel.client.scripted.ScriptedReplica;
 import io.kestrel.protocol.api.CallRange;
 import io.kestrel.protocol.api.ClientFrame;

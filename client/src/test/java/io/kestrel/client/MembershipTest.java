@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.scripted.EpochKeys;
 import io.kestrel.client.scripted.ScriptedCluster;
 import io.kestrel.client.scripted.ScriptedReplica;
-import io.kestrel.client.session.Failures;
 import io.kestrel.protocol.api.Acknowledgement;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ConfigurationProofs;

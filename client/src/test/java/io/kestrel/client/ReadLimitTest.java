@@ -2,6 +2,7 @@ package io.kestrel.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.internal.read.ReadWindow;
 import io.kestrel.client.scripted.ScriptedReplica;
 import io.kestrel.protocol.api.ErrorCode;
 import java.time.Duration;

@@ -3,11 +3,11 @@ package io.kestrel.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.scripted.ScriptedCluster;
 import io.kestrel.client.scripted.ScriptedNetwork;
 import io.kestrel.client.scripted.ScriptedReplica;
 import io.kestrel.client.scripted.VirtualScheduler;
-import io.kestrel.client.session.Failures;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.codec.ByteReader;

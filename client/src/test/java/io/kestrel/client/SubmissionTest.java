@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNullPointerException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.scripted.ScriptedCluster;
-import io.kestrel.client.session.Failures;
 import io.kestrel.protocol.api.Acknowledgement;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;

@@ -1,6 +1,6 @@
 package io.kestrel.command;
 
-import io.kestrel.client.session.Failures;
+import io.kestrel.client.internal.session.Failures;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 

@@ -1,6 +1,6 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.client.session.Failures;
+import io.kestrel.client.internal.session.Failures;
 import io.kestrel.command.Table;
 import io.kestrel.core.sync.archive.ArchiveStatus;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.kestrel.cli.operator;
 
 import io.kestrel.client.ReplicaReport;
-import io.kestrel.client.session.Failures;
+import io.kestrel.client.internal.session.Failures;
 import io.kestrel.command.Table;
 import io.kestrel.protocol.api.OperatorStatus;
 import io.kestrel.protocol.api.ReplicaState;

@@ -1,8 +1,8 @@
 package io.kestrel.client.scripted;
 
 import com.google.protobuf.ByteString;
-import io.kestrel.client.session.CallFailedException;
-import io.kestrel.client.session.Failures;
+import io.kestrel.client.internal.session.CallFailedException;
+import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.transport.FrameListener;
 import io.kestrel.protocol.api.Acknowledgement;
 import io.kestrel.protocol.api.AdditionProofs;

@@ -6,7 +6,7 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.BankIdentity;
 import io.kestrel.client.Feed;
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.client.legacy.ResendIndex;
+import io.kestrel.client.internal.legacy.ResendIndex;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.ProgressBar;

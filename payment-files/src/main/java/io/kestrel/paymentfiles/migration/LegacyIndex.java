@@ -1,6 +1,6 @@
 package io.kestrel.paymentfiles.migration;
 
-import io.kestrel.client.legacy.ResendIndex;
+import io.kestrel.client.internal.legacy.ResendIndex;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.paymentfiles.TransferIds;
 import io.kestrel.protocol.codec.ByteReader;

@@ -2,10 +2,10 @@ package io.kestrel.paymentfiles.migration;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.client.PaymentComparison;
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.client.legacy.LegacyClaims;
+import io.kestrel.client.internal.legacy.LegacyClaims;
+import io.kestrel.client.internal.lookup.PaymentComparison;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.paymentfiles.FileOptions;
 import io.kestrel.paymentfiles.Identifiers;

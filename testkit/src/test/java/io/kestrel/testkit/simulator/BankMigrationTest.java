@@ -11,7 +11,7 @@ import io.kestrel.client.BankIdentity;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.Verified;
-import io.kestrel.client.legacy.ResendIndex;
+import io.kestrel.client.internal.legacy.ResendIndex;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.Rules;

@@ -1,0 +1,52 @@
+package io.kestrel.client.internal.lookup;
+
+import io.kestrel.client.internal.legacy.LegacyReferences;
+import io.kestrel.protocol.transfer.Action;
+import io.kestrel.protocol.transfer.Group;
+import io.kestrel.protocol.transfer.Transfer;
+import java.util.Arrays;
+
+/** Decides whether two transfers that share a key order the same thing (docs/outcomes.md). */
+public final class PaymentComparison {
+  private PaymentComparison() {}
+
+  /**
+   * Compares everything but the keys and the file hash. Details or a derived reference that only
+   * one side has make no difference. The relation is symmetric, but not transitive.
+   */
+  public static boolean hasEqualContent(Transfer left, Transfer right) {
+    return left.payerAccount() == right.payerAccount()
+        && left.payeeAccount() == right.payeeAccount()
+        && left.amount() == right.amount()
+        && left.currency().equals(right.currency())
+        && (left.detailsHash() == null
+            || right.detailsHash() == null
+            || left.detailsHash().equals(right.detailsHash()))
+        && (Arrays.equals(left.reference(), right.reference())
+            || statesNoReference(left, right)
+            || statesNoReference(right, left))
+        && areActionsEqual(left.action(), right.action());
+  }
+
+  private static boolean statesNoReference(Transfer transfer, Transfer other) {
+    if (transfer.reference().length == 0) {
+      // A pacs.008 message has no element for a reference.
+      return transfer.fileHash() != null;
+    }
+    return other.reference().length == 0
+        ? LegacyReferences.mayBeDerived(transfer)
+        : LegacyReferences.isDerived(transfer);
+  }
+
+  /** Ignores the fields that a retry computes again. */
+  private static boolean areActionsEqual(Action left, Action right) {
+    if (left instanceof Group group && right instanceof Group other) {
+      return group.expiryMillis() == other.expiryMillis() && group.legs().equals(other.legs());
+    }
+    if (left instanceof Action.Return returned && right instanceof Action.Return other) {
+      return returned.originalPosition() == other.originalPosition();
+    }
+    return left.equals(right)
+        || (left instanceof Action.Reservation && right instanceof Action.Reservation);
+  }
+}

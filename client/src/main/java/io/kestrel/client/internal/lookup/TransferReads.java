@@ -1,0 +1,95 @@
+package io.kestrel.client.internal.lookup;
+
+import io.kestrel.client.EntryReceipt;
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.internal.read.LedgerReads;
+import io.kestrel.client.internal.session.CallContext;
+import io.kestrel.client.internal.session.ClusterSession;
+import io.kestrel.client.internal.session.Router;
+import io.kestrel.client.state.TrustedState;
+import io.kestrel.protocol.receipt.AbsenceStatement;
+import io.kestrel.protocol.receipt.Checkpoint;
+import io.kestrel.protocol.runtime.Scheduler;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** Looks up transfers by their keys. Runs on the connection's thread. */
+public record TransferReads(
+    LedgerReads reads, Scheduler scheduler, Router router, TrustedState trustedState) {
+
+  /** Decides {@code keys}, and every key to which their entries lead. */
+  public CompletableFuture<LookupResults> followKeys(
+      CallContext callContext,
+      Checkpoint head,
+      int bankId,
+      List<UUID> keys,
+      LookupResults results) {
+    List<UUID> openKeys =
+        keys.stream()
+            .flatMap(results::streamMissingKeys)
+            .filter(key -> !results.isDecided(key))
+            .distinct()
+            .limit(AbsenceStatement.MAX_ID_COUNT)
+            .toList();
+    return openKeys.isEmpty()
+        ? CompletableFuture.completedFuture(results)
+        : decideKeys(callContext, head, bankId, openKeys, results)
+            .thenCompose(ignored -> followKeys(callContext, head, bankId, keys, results));
+  }
+
+  /** Adds to {@code results} the entry or the absence of each of {@code keys}. */
+  public CompletableFuture<LookupResults> decideKeys(
+      CallContext callContext,
+      Checkpoint head,
+      int bankId,
+      List<UUID> keys,
+      LookupResults results) {
+    return callContext.retryUntilPresent(
+        scheduler,
+        () ->
+            keys.size() == 1
+                ? askOneVoter(callContext, head, bankId, keys.get(0), results)
+                    .thenCompose(ignored -> pollVoters(callContext, bankId, keys, results))
+                : pollVoters(callContext, bankId, keys, results));
+  }
+
+  /** An entry needs no signature beyond those of {@code head}. */
+  private CompletableFuture<Void> askOneVoter(
+      CallContext callContext, Checkpoint head, int bankId, UUID key, LookupResults results) {
+    return reads
+        .readProvenEntries(
+            callContext,
+            () -> router.findSettledBankSession(bankId),
+            head,
+            TransferLookup.createCall(bankId, List.of(key), 0),
+            reply -> reply.getTransferStatuses().getRecorded(),
+            entries -> entries)
+        .thenAccept(
+            entries -> {
+              for (EntryReceipt entry : entries.value()) {
+                if (entry instanceof TransferReceipt receipt
+                    && receipt.listRecordedIds(bankId).contains(key)) {
+                  results.onRecorded(key, receipt);
+                }
+              }
+            });
+  }
+
+  private CompletableFuture<Optional<LookupResults>> pollVoters(
+      CallContext callContext, int bankId, List<UUID> keys, LookupResults results) {
+    List<UUID> openKeys = keys.stream().filter(key -> !results.isDecided(key)).toList();
+    if (openKeys.isEmpty()) {
+      return CompletableFuture.completedFuture(Optional.of(results));
+    }
+    ClusterSession session = router.findSettledBankSession(bankId);
+    if (session == null) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return results
+        .createLookup(session, trustedState, bankId, openKeys)
+        .start(scheduler, callContext)
+        .thenApply(isDecided -> isDecided ? Optional.of(results) : Optional.empty());
+  }
+}

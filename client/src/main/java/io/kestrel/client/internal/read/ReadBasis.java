@@ -1,0 +1,88 @@
+package io.kestrel.client.internal.read;
+
+import io.kestrel.client.EntryReceipt;
+import io.kestrel.client.Verified;
+import io.kestrel.client.internal.session.CheckpointVerifier;
+import io.kestrel.client.internal.session.ClusterSession;
+import io.kestrel.client.state.TrustedState;
+import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.api.CallRange;
+import io.kestrel.protocol.api.ClientFrame;
+import io.kestrel.protocol.api.GetCheckpoint;
+import io.kestrel.protocol.api.ProvenEntries;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.merkle.MerkleProof;
+import io.kestrel.protocol.merkle.ParentHashCache;
+import io.kestrel.protocol.merkle.TreeHead;
+import io.kestrel.protocol.receipt.Certified;
+import io.kestrel.protocol.receipt.Checkpoint;
+import io.kestrel.protocol.receipt.FrameBytes;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What the client had verified when a read began. The answer must be at least as large, and must
+ * provably extend the ledger of the latest earlier read.
+ */
+public final class ReadBasis {
+  private final TrustedState trustedState;
+  private final long minSize;
+  private final TreeHead previousHead;
+
+  public ReadBasis(TrustedState trustedState) {
+    this(trustedState, trustedState.getLastReadHead());
+  }
+
+  ReadBasis(TrustedState trustedState, TreeHead previousHead) {
+    this.trustedState = trustedState;
+    this.minSize = trustedState.getVerifiedSize();
+    this.previousHead = previousHead;
+  }
+
+  long getMinSize() {
+    return minSize;
+  }
+
+  ClientFrame.Builder createCheckpointCall(ClusterSession session) {
+    return addLimits(
+        ClientFrame.newBuilder().setGetCheckpoint(GetCheckpoint.getDefaultInstance()), session);
+  }
+
+  public ClientFrame.Builder addLimits(ClientFrame.Builder call, ClusterSession session) {
+    return call.setMinSize(minSize)
+        .setMinEpoch(session.getConfiguration().epoch())
+        .setConsistencySize(previousHead.size());
+  }
+
+  /** Verifies an answer and returns its entries. Throws as a {@code CallListener} may. */
+  public Verified<List<EntryReceipt>> verifyEntries(ClusterSession session, ProvenEntries answer) {
+    Certified<Checkpoint> certified = session.verifyCheckpoint(answer.getCheckpoint());
+    Checkpoint checkpoint = certified.statement();
+    if (checkpoint.size() < minSize) {
+      throw new VerificationException(
+          "answer has ledgerSize=%d, expected at least %d".formatted(checkpoint.size(), minSize));
+    }
+    if (previousHead.size() > 0) {
+      List<Hash> hashes =
+          answer.getConsistencyProofList().stream()
+              .map(bytes -> FrameBytes.decode(bytes, Hash::decode))
+              .toList();
+      new MerkleProof(hashes).verifyConsistency(previousHead, checkpoint.getTreeHead());
+    }
+    Verified<List<EntryReceipt>> entries = verifyRanges(certified, answer);
+    trustedState.advanceReadHead(checkpoint.getTreeHead());
+    return entries;
+  }
+
+  /** Verifies the ranges of {@code answer} under a verified checkpoint. */
+  static Verified<List<EntryReceipt>> verifyRanges(
+      Certified<Checkpoint> certified, ProvenEntries answer) {
+    List<EntryReceipt> entries = new ArrayList<>();
+    ParentHashCache parents = new ParentHashCache();
+    for (CallRange range : answer.getRangesList()) {
+      entries.addAll(
+          EntryReceipt.listEntries(CheckpointVerifier.verifyRange(certified, range, parents)));
+    }
+    return new Verified<>(entries, certified.statement());
+  }
+}

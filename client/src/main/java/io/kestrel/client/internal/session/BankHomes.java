@@ -1,0 +1,139 @@
+package io.kestrel.client.internal.session;
+
+import io.kestrel.protocol.api.Acknowledgement;
+import io.kestrel.protocol.api.Authenticate;
+import io.kestrel.protocol.api.ClientFrame;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.Failure;
+import io.kestrel.protocol.api.ReplicaState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the moves of a connection's banks. Whenever the voters of any region report a further
+ * move, f + 1 of them are asked for each bank's home. A home that is outdated costs only time,
+ * because a request counts only under the home generation that it names.
+ */
+final class BankHomes {
+  /** A moved bank's cluster, or a predecessor of it, in one home generation. */
+  record Home(int clusterId, int generation) {}
+
+  private final SessionEnvironment environment;
+  private final Runnable changeListener;
+  private final Map<Integer, Home> homesByBankId = new HashMap<>();
+  private final Map<Integer, Long> checkedMoveCountsByBankId = new HashMap<>();
+  private final Set<Principal> pollingPrincipals = new HashSet<>();
+
+  /** The move count at which the voters last rejected each key. */
+  private final Map<Principal, Long> rejectedMoveCounts = new HashMap<>();
+
+  /** The highest count that a correct voter of a readable session reported at the last tick. */
+  private long moveCount;
+
+  BankHomes(SessionEnvironment environment, Runnable changeListener) {
+    this.environment = environment;
+    this.changeListener = changeListener;
+  }
+
+  /** Returns null unless the bank is known to have moved. */
+  @Nullable Home findHome(int bankId) {
+    return homesByBankId.get(bankId);
+  }
+
+  /** Returns whether a reported move may be this bank's. */
+  boolean isLocating(int bankId) {
+    return isUnchecked(bankId)
+        && environment.principals().stream()
+            .anyMatch(
+                principal -> principal.findBankId().orElse(-1) == bankId && needsPoll(principal));
+  }
+
+  void startPolls(List<ClusterSession> sessions) {
+    ClusterSession source = null;
+    moveCount = 0;
+    for (ClusterSession session : sessions) {
+      long reportedCount = session.computeLowerBound(ReplicaState::getMoveCount);
+      if (reportedCount > moveCount && session.isReadable()) {
+        moveCount = reportedCount;
+        source = session;
+      }
+    }
+    if (source == null) {
+      return;
+    }
+    for (Principal principal : List.copyOf(environment.principals())) {
+      if (needsPoll(principal) && pollingPrincipals.add(principal)) {
+        pollHome(source, principal);
+      }
+    }
+  }
+
+  private boolean isUnchecked(int bankId) {
+    return checkedMoveCountsByBankId.getOrDefault(bankId, 0L) < moveCount;
+  }
+
+  private boolean needsPoll(Principal principal) {
+    OptionalInt bankId = principal.findBankId();
+    return bankId.isPresent()
+        && isUnchecked(bankId.getAsInt())
+        && rejectedMoveCounts.getOrDefault(principal, 0L) < moveCount;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void pollHome(ClusterSession session, Principal principal) {
+    int bankId = principal.findBankId().getAsInt();
+    long minMoveCount = moveCount;
+    int voterCount = session.getConfiguration().getWeakQuorumSize();
+    List<Home> answers = new ArrayList<>();
+    VoterPoll.Counter counter =
+        (link, reply) -> {
+          Acknowledgement answer = reply.getAcknowledgement();
+          if (answer.getMoveCount() < minMoveCount) {
+            return false;
+          }
+          Failure refusal = answer.getWriteRefusal();
+          Home home =
+              new Home(
+                  refusal.getCode() == ErrorCode.WRONG_REGION
+                      ? refusal.getHomeClusterId()
+                      : session.getClusterId(),
+                  answer.getHomeGeneration());
+          answers.add(home);
+          if (Collections.frequency(answers, home) < voterCount) {
+            return false;
+          }
+          checkedMoveCountsByBankId.merge(bankId, minMoveCount, Math::max);
+          Home known = findHome(bankId);
+          if (home.generation() > (known == null ? 0 : known.generation())) {
+            homesByBankId.put(bankId, home);
+          }
+          return true;
+        };
+    ClientFrame.Builder call =
+        ClientFrame.newBuilder().setAuthenticate(Authenticate.getDefaultInstance());
+    VoterPoll.start(
+            environment.scheduler(),
+            new CallContext(() -> principal),
+            session,
+            call,
+            voterCount,
+            counter)
+        .whenComplete(
+            (isDecided, failure) -> {
+              pollingPrincipals.remove(principal);
+              if (failure != null) {
+                rejectedMoveCounts.put(principal, minMoveCount);
+              }
+              if (failure != null || isDecided) {
+                changeListener.run();
+              }
+            });
+  }
+}

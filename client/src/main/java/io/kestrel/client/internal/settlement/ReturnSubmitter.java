@@ -1,0 +1,110 @@
+package io.kestrel.client.internal.settlement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.client.BankClient;
+import io.kestrel.client.ClientSettings;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.ReturnStatus;
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.internal.session.Failures;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.entry.Returns;
+import io.kestrel.protocol.transfer.Action;
+import io.kestrel.protocol.transfer.Transfer;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Builds each return from its original's last one. A connection's returns of one original are
+ * therefore sent one at a time. Thread-safe.
+ */
+public final class ReturnSubmitter {
+  /** What the application states of a return. */
+  public record Order(UUID id, long originalPosition, long amount, byte[] reference) {
+    public Order {
+      requireNonNull(id, "id");
+      ClientSettings.requireInRange("originalPosition", originalPosition, 0L, Long.MAX_VALUE);
+      ClientSettings.requireInRange(
+          "reference.length", reference.length, 0, Transfer.MAX_REFERENCE_BYTES);
+      reference = reference.clone();
+    }
+
+    Transfer createTransfer(ReturnStatus status) {
+      return Returns.createReturn(
+          id,
+          amount,
+          reference,
+          originalPosition,
+          status.original().getEntry(),
+          status.lastReturn().map(TransferReceipt::getEntry).orElse(null));
+    }
+
+    Outcome compareRecorded(TransferReceipt receipt) {
+      Transfer recorded = receipt.getTransfer();
+      boolean isSame =
+          recorded.action() instanceof Action.Return action
+              && action.originalPosition() == originalPosition
+              && recorded.amount() == amount
+              && Arrays.equals(recorded.reference(), reference);
+      return isSame || receipt.getResult() == ResultCode.CANCELLED
+          ? new Outcome.Saved(receipt)
+          : new Outcome.Conflict(receipt);
+    }
+  }
+
+  private final Map<Long, CompletableFuture<Outcome>> lastOutcomeByOriginal =
+      new ConcurrentHashMap<>();
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public CompletableFuture<Outcome> submitReturn(BankClient bank, Order order) {
+    CompletableFuture<Boolean> start = new CompletableFuture<>();
+    CompletableFuture<Outcome> outcome =
+        start.thenCompose(ignored -> submitUnlessRecorded(bank, order));
+    CompletableFuture<Outcome> previous =
+        lastOutcomeByOriginal.put(order.originalPosition(), outcome);
+    outcome.whenComplete(
+        (value, failure) -> lastOutcomeByOriginal.remove(order.originalPosition(), outcome));
+    if (previous == null) {
+      start.complete(true);
+    } else {
+      previous.whenComplete((value, failure) -> start.complete(true));
+    }
+    return outcome.copy();
+  }
+
+  /** A recorded return that is sent again would take the next index, and add an entry. */
+  private static CompletableFuture<Outcome> submitUnlessRecorded(BankClient bank, Order order) {
+    return bank.getReturnStatus(order.originalPosition())
+        .thenApply(status -> requirePayee(bank.getBankId(), status.value()))
+        .thenCompose(
+            status ->
+                bank.findTransfer(order.id())
+                    .thenCompose(
+                        recorded ->
+                            recorded
+                                .value()
+                                .map(
+                                    receipt ->
+                                        CompletableFuture.completedFuture(
+                                            order.compareRecorded(receipt)))
+                                .orElseGet(() -> bank.submit(order.createTransfer(status)))));
+  }
+
+  private static ReturnStatus requirePayee(int bankId, ReturnStatus status) {
+    int payeeBankId = status.original().getEntry().getPayeeBankId();
+    if (payeeBankId != bankId) {
+      throw new KestrelException(
+          Failures.create(
+              ErrorCode.PERMISSION_DENIED,
+              "the transfer at position=%d paid bankId=%d, expected bankId=%d: only the payee's bank returns it"
+                  .formatted(status.original().getPosition(), payeeBankId, bankId)));
+    }
+    return status;
+  }
+}

@@ -1,0 +1,235 @@
+package io.kestrel.client.internal.submission;
+
+import io.kestrel.client.Outcome;
+import io.kestrel.client.internal.session.Failures;
+import io.kestrel.client.state.TrustedState;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.runtime.Diagnostics;
+import io.kestrel.protocol.transfer.TransferKey;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+
+/**
+ * The one path by which an outcome reaches the application. It refuses no ID that another
+ * submission may record, and returns no receipt that a restart of the client would forget. Refusals
+ * may be reported on any thread, and all else on the connection's.
+ */
+public final class OutcomeReporter {
+  private static final String STORE_TIMEOUT = "the store did not answer before the deadline";
+
+  /** An outcome that waits for the store. */
+  private record PendingOutcome(
+      Submission submission, Outcome outcome, CompletableFuture<Outcome> result) {}
+
+  private final TrustedState trustedState;
+  private final SentIdRecorder sentIds;
+  private final Diagnostics diagnostics;
+  private final AtomicInteger outstandingCount = new AtomicInteger();
+  private final Map<TransferKey, Integer> openCountsById = new ConcurrentHashMap<>();
+  private final Queue<PendingOutcome> pendingOutcomes = new ConcurrentLinkedQueue<>();
+  private final AtomicReference<String> lastLoggedFailure = new AtomicReference<>("");
+
+  public OutcomeReporter(
+      TrustedState trustedState, SentIdRecorder sentIds, Diagnostics diagnostics) {
+    this.trustedState = trustedState;
+    this.sentIds = sentIds;
+    this.diagnostics = diagnostics;
+  }
+
+  /** Counts a new submission, and returns how many await an outcome. */
+  int addOutstanding(Submission submission) {
+    for (UUID id : submission.getIds()) {
+      openCountsById.merge(submission.createKey(id), 1, Integer::sum);
+    }
+    return outstandingCount.incrementAndGet();
+  }
+
+  /**
+   * Returns whether one of its IDs may be recorded although {@code submission} is never sent again.
+   */
+  boolean mayBeRecorded(Submission submission) {
+    // Any submission that is open beside a withdrawn one began after its refusal was decided.
+    return mayBeRecorded(submission, submission.isWithdrawn() ? Integer.MAX_VALUE : 1);
+  }
+
+  /** Does the same if {@code unsentCount} open submissions of the ID are never sent again. */
+  boolean mayBeRecorded(Submission submission, int unsentCount) {
+    // In this order no submission is missed that is sent and ends meanwhile.
+    if (submission.isResubmission()) {
+      return true;
+    }
+    for (UUID id : submission.getIds()) {
+      if (openCountsById.getOrDefault(submission.createKey(id), 0) > unsentCount) {
+        return true;
+      }
+    }
+    return sentIds.findOpenExpiryMillis(submission) > 0;
+  }
+
+  /** Stops {@code submission}, which is never sent again, from preventing a refusal of its ID. */
+  void withdrawSubmission(Submission submission) {
+    if (!submission.isWithdrawn()) {
+      submission.markWithdrawn();
+      for (UUID id : submission.getIds()) {
+        openCountsById.computeIfPresent(
+            submission.createKey(id), (key, count) -> count == 1 ? null : count - 1);
+      }
+    }
+  }
+
+  /**
+   * Withdraws {@code submission} for its refusal, and returns true, unless its ID may be recorded.
+   */
+  boolean tryWithdraw(Submission submission) {
+    if (mayBeRecorded(submission)) {
+      return false;
+    }
+    withdrawSubmission(submission);
+    return true;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void reportOutcome(Submission submission, Outcome outcome) {
+    if (outcome instanceof Outcome.Saved && isOwnId(submission) && trustedState.isSaved()) {
+      completeFuture(submission, outcome);
+      return;
+    }
+    CompletableFuture<Outcome> result = storeOutcome(submission, outcome);
+    if (!result.isDone()) {
+      pendingOutcomes.add(new PendingOutcome(submission, outcome, result));
+    }
+    result.thenAccept(stored -> completeFuture(submission, stored));
+  }
+
+  /** Ends the submissions whose outcome still waits for the store at their deadline. */
+  void expireDeadlines(long nowNanos) {
+    pendingOutcomes.removeIf(pending -> pending.result().isDone());
+    for (PendingOutcome pending : pendingOutcomes) {
+      if (pending.submission().isStoreOverdue(nowNanos)) {
+        pending.result().complete(createUnstoredOutcome(pending.outcome(), STORE_TIMEOUT));
+      }
+    }
+  }
+
+  /** Completes with the outcome for the application, once the store has what that relies on. */
+  private CompletableFuture<Outcome> storeOutcome(Submission submission, Outcome outcome) {
+    if (isProvedByEntries(outcome)) {
+      return awaitWrite(saveReceipt(submission), outcome, () -> outcome);
+    }
+    if (isImpossibleCancellation(submission, outcome)) {
+      return CompletableFuture.completedFuture(outcome);
+    }
+    if (submission.isResubmission()) {
+      return sentIds
+          .recordForeignIds(List.of(submission))
+          .handle((ignored, failure) -> checkRefusal(submission, outcome));
+    }
+    Outcome checked = checkRefusal(submission, outcome);
+    if (!(checked instanceof Outcome.Refused)) {
+      return CompletableFuture.completedFuture(checked);
+    }
+    return awaitWrite(
+        sentIds.cancelWaiting(submission), outcome, () -> checkRefusal(submission, outcome));
+  }
+
+  /**
+   * A bank that has not migrated has no earlier cancellation, whatever it has sent under the ID.
+   */
+  private static boolean isImpossibleCancellation(Submission submission, Outcome outcome) {
+    return submission.isCancellation()
+        && !submission.isSent()
+        && outcome instanceof Outcome.Refused refused
+        && refused.code() == ErrorCode.NOT_MIGRATED;
+  }
+
+  private static boolean isProvedByEntries(Outcome outcome) {
+    return outcome instanceof Outcome.Refused refused
+        ? refused.code() == ErrorCode.ID_UNUSABLE
+        : !(outcome instanceof Outcome.Unknown);
+  }
+
+  private CompletableFuture<Void> saveReceipt(Submission submission) {
+    CompletableFuture<Void> stateSave = trustedState.save();
+    CompletableFuture<Void> save =
+        stateSave.exceptionallyCompose(
+            failure -> {
+              logSaveFailure(failure);
+              return sentIds.recordUnsavedSize(failure);
+            });
+    return isOwnId(submission)
+        ? save
+        : CompletableFuture.allOf(save, sentIds.recordForeignIds(List.of(submission)));
+  }
+
+  /** A recorded ID that the submission has not sent may be another client's. */
+  private static boolean isOwnId(Submission submission) {
+    return submission.isSent() && !submission.isResubmission();
+  }
+
+  private CompletableFuture<Outcome> awaitWrite(
+      CompletableFuture<Void> write, Outcome outcome, Supplier<Outcome> storedOutcome) {
+    return write.handle(
+        (ignored, failure) -> {
+          if (failure == null) {
+            return storedOutcome.get();
+          }
+          logSaveFailure(failure);
+          return createUnstoredOutcome(outcome, Failures.describeCause(failure));
+        });
+  }
+
+  private static Outcome createUnstoredOutcome(Outcome outcome, String cause) {
+    if (outcome instanceof Outcome.Unknown) {
+      return outcome;
+    }
+    return new Outcome.Unknown(
+        outcome instanceof Outcome.Refused refused
+            ? "%s; the client state could not be saved: %s".formatted(describeRetry(refused), cause)
+            : "the ID is recorded, but its receipt is withheld until the client state can be saved:"
+                + " "
+                + cause);
+  }
+
+  private Outcome checkRefusal(Submission submission, Outcome outcome) {
+    return outcome instanceof Outcome.Refused refused && !tryWithdraw(submission)
+        ? new Outcome.Unknown(
+            describeRetry(refused)
+                + sentIds.findReadFailure(submission).map("; "::concat).orElse(""))
+        : outcome;
+  }
+
+  private static String describeRetry(Outcome.Refused refused) {
+    return "another submission of this ID may be recorded, and this one failed with %s: %s"
+        .formatted(refused.code(), refused.detail());
+  }
+
+  private void completeFuture(Submission submission, Outcome outcome) {
+    withdrawSubmission(submission);
+    outstandingCount.decrementAndGet();
+    String nextStep =
+        submission.isCancellation()
+            ? "; cancel the transfer again"
+            : "; submit the transfer again with the same ID";
+    submission
+        .getFuture()
+        .complete(
+            outcome instanceof Outcome.Unknown unknown
+                ? new Outcome.Unknown(unknown.detail() + nextStep)
+                : outcome);
+  }
+
+  private void logSaveFailure(Throwable failure) {
+    String cause = Failures.describeCause(failure);
+    if (!cause.equals(lastLoggedFailure.getAndSet(cause))) {
+      diagnostics.recordRejection("state_not_saved", "%s", cause);
+    }
+  }
+}

@@ -1,0 +1,324 @@
+package io.kestrel.client.internal.submission;
+
+import io.kestrel.client.Outcome;
+import io.kestrel.client.internal.StatisticsCollector;
+import io.kestrel.client.internal.session.CallFailedException;
+import io.kestrel.client.internal.session.ClusterSession;
+import io.kestrel.client.internal.session.Failures;
+import io.kestrel.client.internal.session.Principal;
+import io.kestrel.client.internal.session.ReplicaLink;
+import io.kestrel.client.internal.session.Router;
+import io.kestrel.protocol.api.Failure;
+import io.kestrel.protocol.api.ReplicaState;
+import io.kestrel.protocol.crypto.Domain;
+import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.runtime.Scheduler;
+import io.kestrel.protocol.transfer.Generations;
+import io.kestrel.protocol.transfer.Request;
+import io.kestrel.protocol.transfer.RequestHeader;
+import io.kestrel.protocol.transfer.Transfer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Signs and sends requests, and follows each one until all its transfers have an outcome. */
+public final class RequestTracker {
+  // A backlog is this many requests with a median age above that of any healthy network.
+  private static final int MIN_BACKLOG_REQUEST_COUNT = 512;
+  private static final long MIN_BACKLOG_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  private static final long MAX_BACKLOG_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /**
+   * When many requests time out together, the cluster is usually slow, and sending all again would
+   * add to its load. A few show whether their voter is at fault; its penalty releases the rest.
+   */
+  private static final int MAX_PROBES_PER_TICK = 32;
+
+  /** Correct voters execute a cut within this time of each other. */
+  private static final long OVERTAKING_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+
+  private final Scheduler scheduler;
+  private final SigningContext signing;
+  private final Router router;
+  private final StatisticsCollector statistics;
+  private final SentIdRecorder sentIds;
+  private final RequestResolver resolver;
+  private final PaymentFollower follower;
+  private final long lifetimeMillis;
+
+  /** Oldest first; bounded by the limit on outstanding transfers. */
+  private final Set<SentRequest> requests = new LinkedHashSet<>();
+
+  /** They load no queue of the cluster, and their outcomes may wait for a backfill. */
+  private final Set<SentRequest> expiredRequests = new HashSet<>();
+
+  private final Consumer<SentRequest> finishListener = this::onRequestFinished;
+  private final RequestWindow window;
+  private Runnable capacityListener = () -> {};
+
+  /** The weight of the requests that have not expired. */
+  private int sendableWeight;
+
+  private long backlogLingerNanos;
+  private long batchIntervalNanos;
+
+  /** When the newest request that has an outcome was signed. */
+  private long newestFinishedNanos = Long.MIN_VALUE;
+
+  public RequestTracker(
+      Scheduler scheduler,
+      SigningContext signing,
+      Router router,
+      SentIdRecorder sentIds,
+      RequestResolver resolver,
+      PaymentFollower follower,
+      StatisticsCollector statistics,
+      Duration requestLifetime) {
+    this.scheduler = scheduler;
+    this.signing = signing;
+    this.router = router;
+    this.statistics = statistics;
+    this.sentIds = sentIds;
+    this.resolver = resolver;
+    this.follower = follower;
+    this.lifetimeMillis = requestLifetime.toMillis();
+    this.window = new RequestWindow(scheduler.getMonotonicNanos());
+  }
+
+  /** Sets the task that runs whenever a request has left the window. */
+  void setCapacityListener(Runnable listener) {
+    capacityListener = listener;
+  }
+
+  /** The size of other banks' requests does not delay a bank with few transfers. */
+  boolean hasCapacityForSmallRequest(int transferCount) {
+    return RequestWindow.computeWeight(transferCount) == 1
+        && window.hasCapacity(requests.size() - expiredRequests.size());
+  }
+
+  boolean hasCapacity() {
+    return window.hasCapacity(sendableWeight);
+  }
+
+  /**
+   * Returns how long banks should linger because the cluster is behind, or 0. Its cost is mostly
+   * one signature check per request, so larger requests let it catch up.
+   */
+  long getBacklogLingerNanos() {
+    return backlogLingerNanos;
+  }
+
+  /** Returns an interval that a correct voter of the home cluster has at least advertised. */
+  long getBatchIntervalNanos() {
+    return batchIntervalNanos;
+  }
+
+  /** Returns the voter that should get the bank's next request, or null if nothing may be sent. */
+  static @Nullable ReplicaLink selectLink(ClusterSession session, BankQueue bank) {
+    return session.isWritable()
+        ? session.getSelector().selectForWrite(bank.getPrincipal().getSpreadIndex(), 0)
+        : null;
+  }
+
+  /** Sends submissions of one bank as one request, or refuses them if the signer fails. */
+  void sendOrRefuse(ClusterSession session, ReplicaLink link, List<Submission> submissions) {
+    submissions.forEach(Submission::refuseIfWaitFailed);
+    List<Submission> open =
+        submissions.stream().filter(submission -> !submission.isFinished()).toList();
+    try {
+      if (!open.isEmpty()) {
+        sendRequest(session, link, open);
+      }
+    } catch (CallFailedException exception) {
+      submissions.forEach(submission -> submission.refuse(exception.getFailure()));
+    }
+  }
+
+  /**
+   * Signs a request, which leaves once its IDs are durable.
+   *
+   * @throws CallFailedException if the signer fails, in which case nothing is sent
+   */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void sendRequest(ClusterSession session, ReplicaLink link, List<Submission> submissions) {
+    List<Transfer> transfers = new ArrayList<>(submissions.size());
+    for (Submission submission : submissions) {
+      transfers.add(submission.getTransfer());
+    }
+    BankQueue bank = submissions.get(0).getBank();
+    Principal principal = bank.getPrincipal();
+    int homeGeneration = router.getHomeGeneration(bank.getBankId());
+    boolean isLegacy =
+        homeGeneration == 0 && !bank.isMigrated() && transfers.stream().allMatch(Transfer::isPlain);
+    RequestHeader header =
+        new RequestHeader(
+            session.getClusterId(),
+            bank.getBankId(),
+            principal.getKeyId(),
+            session.estimateChainTimeMillis() + lifetimeMillis,
+            transfers.size(),
+            isLegacy ? null : Generations.create(homeGeneration, 0));
+    Request request =
+        Request.create(
+            header, transfers, message -> principal.sign(signing, Domain.REQUEST, message));
+    statistics.countRequest(transfers.size());
+    SentRequest pending =
+        new SentRequest(
+            scheduler, statistics, follower, finishListener, session, request, submissions);
+    requests.add(pending);
+    sendableWeight += pending.getWeight();
+    sentIds
+        .recordSending(submissions, pending.getExpiryMillis(), session.getClusterId())
+        .whenComplete(
+            (ignored, failure) -> {
+              if (failure == null) {
+                releaseRequest(pending, link, submissions.size());
+              } else if (!pending.isFinished()) {
+                Failure cause = Failures.createStateNotSaved(failure);
+                pending.listOpenSubmissions().forEach(submission -> submission.refuse(cause));
+                pending.finish();
+              }
+            });
+  }
+
+  /**
+   * Sends a request whose IDs are durable, or a new one without the submissions that have ended.
+   */
+  private void releaseRequest(SentRequest request, ReplicaLink link, int transferCount) {
+    if (request.isFinished()) {
+      return;
+    }
+    request.listOpenSubmissions().forEach(Submission::refuseIfWaitFailed);
+    for (Submission cancelled : sentIds.listCancelled(request.listOpenSubmissions())) {
+      cancelled.finish(
+          new Outcome.Unknown(
+              "not sent, because another process of the state file may have refused this ID"
+                  + " while it waited"));
+    }
+    List<Submission> open = request.listOpenSubmissions();
+    if (open.size() == transferCount) {
+      open.forEach(Submission::markSent);
+      request.sendTo(link);
+      return;
+    }
+    request.finish();
+    if (!open.isEmpty()) {
+      sendOrRefuse(request.getSession(), link, open);
+    }
+  }
+
+  /** One scan per tick replaces two timers per request. */
+  void onTick() {
+    window.resizeIfDue(scheduler.getMonotonicNanos(), sendableWeight);
+    ClusterSession home = router.findHomeSession();
+    backlogLingerNanos = 0;
+    batchIntervalNanos =
+        home == null
+            ? 0
+            : TimeUnit.MILLISECONDS.toNanos(
+                home.computeLowerBound(ReplicaState::getBatchIntervalMillis));
+    if (home == null || requests.isEmpty()) {
+      return;
+    }
+    long nowNanos = scheduler.getMonotonicNanos();
+    List<SentRequest> expired = new ArrayList<>();
+    List<SentRequest> unexpired = new ArrayList<>();
+    for (SentRequest request : List.copyOf(requests)) {
+      request.expireDeadlines(nowNanos);
+      // A look-up that is still running may have found all its transfers.
+      request.finishIfComplete();
+      if (request.isFinished()) {
+        continue;
+      }
+      int bankId = request.getBank().getBankId();
+      ClusterSession session = router.findBankSession(bankId);
+      if (session == null) {
+        continue;
+      }
+      boolean isExpired = session.getChainTimeMillis() > request.getExpiryMillis();
+      if (request.hasWrongFormat()) {
+        resolver.requeueRequest(request);
+      } else if (!request.getSession().equals(session)
+          || request.getHomeGeneration() != router.getHomeGeneration(bankId)
+          || (isExpired && isRecent(request, nowNanos))) {
+        replaceRequest(request, session);
+      } else if (isExpired) {
+        expired.add(request);
+        sendableWeight -= expiredRequests.add(request) ? request.getWeight() : 0;
+        request.releaseBankWindow();
+      } else {
+
+        unexpired.add(request);
+        if (request.getSignedNanos() + OVERTAKING_MARGIN_NANOS < newestFinishedNanos) {
+          request.onOvertaken();
+        }
+      }
+    }
+    int probeCount = 0;
+    // Newest first, so that a voter cannot tell which of its overdue requests are probed.
+    for (int index = unexpired.size() - 1; index >= 0; index--) {
+      if (unexpired.get(index).resendIfDue(nowNanos, probeCount < MAX_PROBES_PER_TICK)) {
+        probeCount++;
+      }
+    }
+    if (unexpired.size() >= MIN_BACKLOG_REQUEST_COUNT) {
+      long medianAgeNanos = nowNanos - unexpired.get(unexpired.size() / 2).getSignedNanos();
+      long excessNanos = Math.max(0, medianAgeNanos - MIN_BACKLOG_AGE_NANOS);
+      backlogLingerNanos = Math.min(excessNanos / 2, MAX_BACKLOG_LINGER_NANOS);
+    }
+    resolver.resolveRequests(expired);
+    // They may have been recorded, with the receipt lost, before the outage began.
+    Map<ClusterSession, Boolean> outages = new HashMap<>();
+    unexpired.removeIf(
+        request -> !outages.computeIfAbsent(request.getSession(), ClusterSession::isUnavailable));
+    resolver.resolveRequests(unexpired);
+  }
+
+  /** Only a jump of chain time expires such a request, which is no reason to refuse it. */
+  private boolean isRecent(SentRequest request, long nowNanos) {
+    return nowNanos - request.getSignedNanos() < TimeUnit.MILLISECONDS.toNanos(lifetimeMillis) / 2;
+  }
+
+  /**
+   * Signs the transfers of a request again, because its bank has another home or it has expired
+   * early. If the old request was recorded, the home answers with the original entries.
+   */
+  private void replaceRequest(SentRequest request, ClusterSession home) {
+    ReplicaLink link = selectLink(home, request.getBank());
+    if (link == null) {
+      return;
+    }
+    try {
+      sendRequest(home, link, request.listOpenSubmissions());
+      request.finish();
+    } catch (CallFailedException exception) {
+      request.completeAsUnknown(Failures.describe(exception.getFailure()));
+    }
+  }
+
+  private void onRequestFinished(SentRequest request) {
+    requests.remove(request);
+    newestFinishedNanos = Math.max(newestFinishedNanos, request.getSignedNanos());
+    sendableWeight -= expiredRequests.remove(request) ? 0 : request.getWeight();
+    long latencyNanos = scheduler.getMonotonicNanos() - request.getSignedNanos();
+    // A longer time is that of an outage, and not of a queue.
+    if (latencyNanos < TimeUnit.MILLISECONDS.toNanos(lifetimeMillis)) {
+      window.recordOutcome(latencyNanos, request.getWeight());
+    }
+    capacityListener.run();
+  }
+
+  void close() {
+    List.copyOf(requests)
+        .forEach(request -> request.completeAsUnknown("the connection was closed"));
+  }
+}

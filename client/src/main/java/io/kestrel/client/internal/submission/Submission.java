@@ -1,0 +1,297 @@
+package io.kestrel.client.internal.submission;
+
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.client.BankClient;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.PaymentKeys;
+import io.kestrel.client.PaymentResolver;
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.internal.legacy.ResendCheck;
+import io.kestrel.client.internal.lookup.FormerKeys;
+import io.kestrel.protocol.api.Failure;
+import io.kestrel.protocol.transfer.KeyPolicy;
+import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.protocol.transfer.TransferKey;
+import io.kestrel.protocol.transfer.TransferKind;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One call of {@link BankClient#submit}. After the inbox, only the connection's thread uses it. */
+final class Submission {
+  /** The ID, its name key, and the alternate ID or the reused {@code TxId}. */
+  static final int MAX_LOOKUP_KEY_COUNT = 3;
+
+  /** An outcome that is decided at the deadline gets this many ticks for its write. */
+  private static final int STORE_GRACE_TICK_COUNT = 3;
+
+  private final BankQueue bank;
+  private Transfer transfer;
+
+  /** What the outcome describes: {@link #transfer}, or the payment that it cancels. */
+  private final Transfer payment;
+
+  private final List<UUID> ids;
+  private final @Nullable UUID reusedTxIdKey;
+  private final ResendCheck resendCheck;
+  private final long timeoutNanos;
+  private final OutcomeReporter reporter;
+  private final CompletableFuture<Outcome> future = new CompletableFuture<>();
+  private long startNanos;
+  private List<Long> waitCounters = List.of();
+  private Map<UUID, TransferReceipt> entries = Map.of();
+  private @Nullable Failure waitFailure;
+  private @Nullable FormerKeys formerKeys;
+  private long refusalSequence;
+  private int readGapCount;
+  private int storeTickCount;
+  private boolean isWithdrawn;
+  private boolean isHistoryChecked;
+  private boolean isSent;
+  private boolean isResubmission;
+  private boolean isFinished;
+
+  Submission(
+      BankQueue bank,
+      Transfer transfer,
+      Transfer payment,
+      KeyPolicy keyPolicy,
+      ResendCheck resendCheck,
+      long timeoutNanos,
+      boolean isResubmission,
+      OutcomeReporter reporter) {
+    this.bank = bank;
+    this.reusedTxIdKey = FormerKeys.findReusedTxIdKey(transfer, keyPolicy);
+    this.transfer = reusedTxIdKey == null ? transfer : transfer.withAlternateId(null);
+    this.payment = reusedTxIdKey == null ? payment : payment.withAlternateId(null);
+    this.ids = new PaymentKeys(transfer.id(), this.transfer.alternateId()).toList();
+    this.resendCheck = resendCheck;
+    this.timeoutNanos = timeoutNanos;
+    this.isResubmission = isResubmission;
+    this.reporter = reporter;
+  }
+
+  BankQueue getBank() {
+    return bank;
+  }
+
+  Transfer getTransfer() {
+    return transfer;
+  }
+
+  int getBankId() {
+    return bank.getBankId();
+  }
+
+  /** Returns the ID, and the alternate ID if there is one. */
+  List<UUID> getIds() {
+    return ids;
+  }
+
+  /** Returns those of {@link #getIds} whose entries have not arrived. */
+  List<UUID> listOpenIds() {
+    return entries.isEmpty() ? ids : ids.stream().filter(id -> !entries.containsKey(id)).toList();
+  }
+
+  TransferKey createKey(UUID id) {
+    return TransferKey.create(getBankId(), id);
+  }
+
+  List<TransferKey> listKeys() {
+    return ids.stream().map(this::createKey).toList();
+  }
+
+  boolean isCancellation() {
+    return transfer.getKind() == TransferKind.CANCELLATION;
+  }
+
+  boolean needsMigratedBank() {
+    return !transfer.isPlain() && transfer.getKind() != TransferKind.MIGRATION;
+  }
+
+  boolean isHistoryChecked() {
+    return isHistoryChecked || isSent;
+  }
+
+  void markHistoryChecked() {
+    isHistoryChecked = true;
+  }
+
+  FormerKeys getFormerKeys() {
+    if (!bank.mayHaveHistory()) {
+      return FormerKeys.NONE;
+    }
+    if (formerKeys == null) {
+      formerKeys = FormerKeys.create(payment, reusedTxIdKey);
+    }
+    return formerKeys;
+  }
+
+  /** Returns the keys that {@link HistoryCheck} decides. A sole key needs no look-up. */
+  List<UUID> listHistoryKeys() {
+    return ids.size() == 1 && getFormerKeys().isEmpty()
+        ? List.of()
+        : Stream.concat(ids.stream(), getFormerKeys().toList().stream()).toList();
+  }
+
+  /** Applies the {@link ResendCheck} if the caller passed a UETR and a {@code TxId}. */
+  @Nullable String findResendRefusal() {
+    boolean hasTxId = reusedTxIdKey != null || FormerKeys.findTxIdKey(payment) != null;
+    return hasTxId ? resendCheck.findRefusal(payment) : null;
+  }
+
+  /** In an outage, a submission can get the entries of its own keys before its history check. */
+  List<UUID> listUncheckedFormerKeys() {
+    return isHistoryChecked()
+        ? List.of()
+        : getFormerKeys().toList().stream().filter(key -> !entries.containsKey(key)).toList();
+  }
+
+  /** Returns the keys whose entries the outcome needs, if they have any. */
+  List<UUID> listMissingKeys() {
+    return Stream.concat(
+            resolvePayment().listMissingKeys().stream(), listUncheckedFormerKeys().stream())
+        .toList();
+  }
+
+  Outcome checkFormerKeys(Outcome outcome) {
+    return entries.isEmpty() ? outcome : getFormerKeys().checkOutcome(outcome, entries);
+  }
+
+  /** Makes a request record the alternate ID as a duplicate of the name key's entry. */
+  void replaceIdByNameKey() {
+    transfer = transfer.withId(requireNonNull(getFormerKeys().nameKey())).withDerivedId(true);
+  }
+
+  /** Omits the alternate ID from requests. Its entry must have been added. */
+  void omitAlternateId() {
+    transfer = transfer.withDerivedId(false).withAlternateId(null);
+  }
+
+  void addEntry(UUID id, TransferReceipt entry) {
+    if (entries.isEmpty()) {
+      entries = new HashMap<>();
+    }
+    entries.put(id, entry);
+  }
+
+  PaymentResolver resolvePayment() {
+    return PaymentResolver.resolveTransfer(payment, entries::get);
+  }
+
+  /** Returns whether another client may have submitted the ID. */
+  boolean isResubmission() {
+    return isResubmission;
+  }
+
+  void markResubmission() {
+    isResubmission = true;
+  }
+
+  boolean isSent() {
+    return isSent;
+  }
+
+  void markSent() {
+    isSent = true;
+  }
+
+  long getRefusalSequence() {
+    return refusalSequence;
+  }
+
+  int getReadGapCount() {
+    return readGapCount;
+  }
+
+  void setBaseline(SentIdRecorder.Baseline baseline) {
+    refusalSequence = baseline.refusalSequence();
+    readGapCount = baseline.readGapCount();
+    waitFailure = baseline.lockFailure();
+  }
+
+  /** Returns whether {@link OutcomeReporter#withdrawSubmission} has run. */
+  boolean isWithdrawn() {
+    return isWithdrawn;
+  }
+
+  void markWithdrawn() {
+    isWithdrawn = true;
+  }
+
+  /** Returns the value that {@link SentIdRecorder#recordWaiting} has set for each ID, if any. */
+  List<Long> getWaitCounters() {
+    return waitCounters;
+  }
+
+  void setWaitCounters(List<Long> counters) {
+    waitCounters = counters;
+  }
+
+  void setWaitFailure(Failure failure) {
+    waitFailure = failure;
+  }
+
+  /** Another process may have refused the ID of a submission that lacked its lock or record. */
+  void refuseIfWaitFailed() {
+    if (waitFailure != null) {
+      refuse(waitFailure);
+    }
+  }
+
+  CompletableFuture<Outcome> getFuture() {
+    return future;
+  }
+
+  long getTimeoutNanos() {
+    return timeoutNanos;
+  }
+
+  void startTimeout(long nowNanos) {
+    startNanos = nowNanos;
+  }
+
+  long getAgeNanos(long nowNanos) {
+    return nowNanos - startNanos;
+  }
+
+  long getRemainingNanos(long nowNanos) {
+    return timeoutNanos - getAgeNanos(nowNanos);
+  }
+
+  /** Called once per tick while the outcome waits for the store. */
+  boolean isStoreOverdue(long nowNanos) {
+    return ++storeTickCount > STORE_GRACE_TICK_COUNT && getRemainingNanos(nowNanos) <= 0;
+  }
+
+  /** Returns whether the transfer needs no further request. Its outcome may still be open. */
+  boolean isFinished() {
+    return isFinished;
+  }
+
+  void refuse(Failure failure) {
+    finish(new Outcome.Refused(failure.getCode(), failure.getMessage()));
+  }
+
+  /** Finishes the submission. The caller must call {@link #reportOutcome} once. */
+  void markFinished() {
+    isFinished = true;
+  }
+
+  void reportOutcome(Outcome outcome) {
+    reporter.reportOutcome(this, outcome);
+  }
+
+  /** Reports the outcome, unless the submission is finished. */
+  void finish(Outcome outcome) {
+    if (!isFinished) {
+      markFinished();
+      reportOutcome(outcome);
+    }
+  }
+}

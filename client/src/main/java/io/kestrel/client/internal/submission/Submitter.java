@@ -1,0 +1,377 @@
+package io.kestrel.client.internal.submission;
+
+import io.kestrel.client.ClientSettings;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.internal.legacy.ResendCheck;
+import io.kestrel.client.internal.session.ClusterSession;
+import io.kestrel.client.internal.session.Failures;
+import io.kestrel.client.internal.session.ReplicaLink;
+import io.kestrel.client.internal.session.Router;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.Failure;
+import io.kestrel.protocol.runtime.Scheduler;
+import io.kestrel.protocol.transfer.KeyPolicy;
+import io.kestrel.protocol.transfer.Transfer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Collects transfers from any thread and batches them by bank.
+ *
+ * <p>Waking a thread, here and in each replica on the path, costs more than handling a transfer. So
+ * only the first transfer after a pause wakes the connection's thread, and is sent at once. While
+ * more arrive, the thread polls the inbox twice per linger time, and the requests of one poll
+ * travel together (journal/client-batching.md).
+ */
+public final class Submitter {
+  private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
+  /** Limits how far a long batch interval extends the configured linger. */
+  private static final int MAX_LINGER_FACTOR = 5;
+
+  /** Keeps a fast producer from starving the sockets. */
+  private static final int MAX_TRANSFERS_PER_POLL = 4096;
+
+  private static final String OVERLOAD_CAUSE =
+      "the cluster records fewer requests than this connection submits";
+  private static final Failure OVERLOAD =
+      Failures.create(
+          ErrorCode.OVERLOADED, "not sent: %s; submit again later".formatted(OVERLOAD_CAUSE));
+
+  private final Scheduler scheduler;
+  private final Executor connectionExecutor;
+  private final Router router;
+  private final RequestTracker tracker;
+  private final OutcomeReporter reporter;
+  private final SentIdRecorder sentIds;
+  private final RefusalCheck refusals;
+  private final PaymentFollower follower;
+  private final HistoryCheck historyCheck;
+  private final ClientSettings settings;
+  private final Outcome limitRefusal;
+
+  // Shared with the application's threads.
+  private final Queue<Submission> inbox = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean isPolling = new AtomicBoolean();
+  private volatile boolean isClosed;
+
+  /** Oldest first. */
+  private final Deque<BankQueue> lingeringBanks = new ArrayDeque<>();
+
+  /** Banks with transfers that can be neither sent nor refused yet. */
+  private final Set<BankQueue> blockedBanks = new LinkedHashSet<>();
+
+  /** Banks that wait for the {@link RequestWindow}. They take turns, one request each. */
+  private final Set<BankQueue> readyBanks = new LinkedHashSet<>();
+
+  /** Banks that wait for their own {@link BankWindow}. */
+  private final Set<BankQueue> limitedBanks = new LinkedHashSet<>();
+
+  private boolean isSendScheduled;
+
+  public Submitter(
+      Scheduler scheduler,
+      Executor connectionExecutor,
+      Router router,
+      RequestTracker tracker,
+      OutcomeReporter reporter,
+      SentIdRecorder sentIds,
+      RefusalCheck refusals,
+      PaymentFollower follower,
+      HistoryCheck historyCheck,
+      ClientSettings settings) {
+    this.scheduler = scheduler;
+    this.connectionExecutor = connectionExecutor;
+    this.router = router;
+    this.tracker = tracker;
+    this.reporter = reporter;
+    this.sentIds = sentIds;
+    this.refusals = refusals;
+    this.follower = follower;
+    this.historyCheck = historyCheck;
+    this.settings = settings;
+    this.limitRefusal =
+        new Outcome.Refused(
+            ErrorCode.OVERLOADED,
+            "maxOutstandingTransfers=%d transfers await an outcome; submit again when some have one"
+                .formatted(settings.maxOutstandingTransfers()));
+    tracker.setCapacityListener(this::scheduleSend);
+    follower.setSubmitter(this);
+  }
+
+  /** Runs on any thread. */
+  public CompletableFuture<Outcome> submit(
+      BankQueue bank,
+      Transfer transfer,
+      KeyPolicy keyPolicy,
+      ResendCheck resendCheck,
+      long timeoutNanos,
+      boolean isResubmission) {
+    return addSubmission(
+        new Submission(
+            bank,
+            transfer,
+            transfer,
+            keyPolicy,
+            resendCheck,
+            timeoutNanos,
+            isResubmission,
+            reporter));
+  }
+
+  /** Runs on any thread. */
+  public CompletableFuture<Outcome> cancel(
+      BankQueue bank,
+      Transfer payment,
+      KeyPolicy keyPolicy,
+      ResendCheck resendCheck,
+      long timeoutNanos) {
+    Transfer cancellation =
+        Transfer.createCancellation(payment.id(), payment.alternateId())
+            .withDerivedId(payment.hasDerivedId());
+    return addSubmission(
+        new Submission(
+            bank,
+            cancellation,
+            payment,
+            keyPolicy,
+            resendCheck,
+            timeoutNanos,
+            /* isResubmission= */ false,
+            reporter));
+  }
+
+  private CompletableFuture<Outcome> addSubmission(Submission submission) {
+    int excessCount = reporter.addOutstanding(submission) - settings.maxOutstandingTransfers();
+    // A retry cannot be refused, and would end as unknown. So it may exceed the limit by half.
+    if (excessCount > settings.maxOutstandingTransfers() / 2
+        || (excessCount > 0 && !reporter.mayBeRecorded(submission))) {
+      submission.finish(limitRefusal);
+      return submission.getFuture();
+    }
+    submission.setBaseline(sentIds.readBaseline(scheduler));
+    inbox.add(submission);
+    if (isClosed) {
+      refuseInbox();
+    } else {
+      wakeIfIdle();
+    }
+    return submission.getFuture();
+  }
+
+  /** Runs on any thread. */
+  private void wakeIfIdle() {
+    if (!isPolling.get() && !inbox.isEmpty() && isPolling.compareAndSet(false, true)) {
+      connectionExecutor.execute(() -> pollInbox(/* isFirstPoll= */ true));
+    }
+  }
+
+  private void pollInbox(boolean isFirstPoll) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    long backlogLingerNanos = tracker.getBacklogLingerNanos();
+    long minLingerNanos = settings.linger().toNanos();
+    long pacedLingerNanos =
+        Math.min(tracker.getBatchIntervalNanos() / 2, MAX_LINGER_FACTOR * minLingerNanos);
+    long lingerNanos = Math.max(Math.max(minLingerNanos, pacedLingerNanos), backlogLingerNanos);
+    long intervalNanos = Math.min(lingerNanos / 2, MAX_POLL_INTERVAL_NANOS);
+    int takenCount = drainInbox(nowNanos);
+    // A transfer has spent up to one interval in the inbox.
+    long maxAgeNanos = isFirstPoll && backlogLingerNanos == 0 ? 0 : lingerNanos - intervalNanos;
+    while (!lingeringBanks.isEmpty()
+        && nowNanos - lingeringBanks.element().getLingerStartNanos() >= maxAgeNanos) {
+      BankQueue bank = lingeringBanks.remove();
+      bank.endLinger();
+      flushBank(bank);
+    }
+    if (!lingeringBanks.isEmpty() || (takenCount > 0 && !isClosed)) {
+      long delayNanos =
+          takenCount == MAX_TRANSFERS_PER_POLL
+              ? 0
+              : nowNanos + intervalNanos - scheduler.getMonotonicNanos();
+      scheduler.schedule(Math.max(0, delayNanos), () -> pollInbox(/* isFirstPoll= */ false));
+      return;
+    }
+    isPolling.set(false);
+    wakeIfIdle();
+  }
+
+  /** Moves transfers from the inbox to their banks, and returns their number. */
+  private int drainInbox(long nowNanos) {
+    int count = 0;
+    for (; count < MAX_TRANSFERS_PER_POLL && !isClosed; count++) {
+      Submission submission = inbox.poll();
+      if (submission == null) {
+        break;
+      }
+      submission.startTimeout(nowNanos);
+      enqueueSubmission(submission, nowNanos);
+    }
+    return count;
+  }
+
+  private void enqueueSubmission(Submission submission, long nowNanos) {
+    BankQueue bank = submission.getBank();
+    bank.addSubmission(submission);
+    if (bank.getSize() == settings.maxTransfersPerRequest()) {
+      flushBank(bank);
+    } else if (bank.startLinger(nowNanos)) {
+      lingeringBanks.add(bank);
+    }
+  }
+
+  private void flushBank(BankQueue bank) {
+    readyBanks.add(bank);
+    sendReadyBanks();
+    if (tracker.hasCapacityForSmallRequest(bank.getSize()) && readyBanks.remove(bank)) {
+      sendNextRequest(bank);
+    }
+    if (bank.getSize() > 0) {
+      sentIds.recordWaiting(bank.listAddedSubmissions());
+    }
+  }
+
+  private void requeueLimitedBanks() {
+    if (!limitedBanks.isEmpty()) {
+      readyBanks.addAll(limitedBanks);
+      limitedBanks.clear();
+    }
+  }
+
+  private void scheduleSend() {
+    requeueLimitedBanks();
+    if (!readyBanks.isEmpty() && !isSendScheduled) {
+      isSendScheduled = true;
+      scheduler.schedule(
+          0,
+          () -> {
+            isSendScheduled = false;
+            sendReadyBanks();
+          });
+    }
+  }
+
+  private void sendReadyBanks() {
+    while (!readyBanks.isEmpty() && (tracker.hasCapacity() || router.findWriteRefusal() != null)) {
+      BankQueue bank = readyBanks.iterator().next();
+      readyBanks.remove(bank);
+      sendNextRequest(bank);
+    }
+  }
+
+  /** Sends one request of the bank, refuses its queue, or marks the bank as blocked. */
+  private void sendNextRequest(BankQueue bank) {
+    if (bank.getSize() == 0) {
+      return;
+    }
+    Failure refusal = router.findBankWriteRefusal(bank.getBankId());
+    if (refusal != null) {
+      refuseQueue(bank, refusal);
+      return;
+    }
+    ClusterSession session = router.findBankSession(bank.getBankId());
+    ReplicaLink link =
+        session != null
+                && bank.checkAdmission(
+                    scheduler,
+                    router,
+                    session,
+                    () -> flushBank(bank),
+                    failure -> refuseQueue(bank, failure))
+            ? RequestTracker.selectLink(session, bank)
+            : null;
+    if (session == null
+        || link == null
+        || !historyCheck.checkQueue(session, bank, () -> flushBank(bank))) {
+      blockedBanks.add(bank);
+      return;
+    }
+    int allowedCount =
+        bank.getWindow().computeAllowedCount(bank.getSize(), scheduler.getMonotonicNanos());
+    if (allowedCount == 0) {
+      limitedBanks.add(bank);
+      return;
+    }
+    tracker.sendOrRefuse(
+        session, link, bank.takeRequest(Math.min(allowedCount, settings.maxTransfersPerRequest())));
+    if (bank.getSize() > 0
+        && !bank.canLingerBeforeHistoryCheck(settings.maxTransfersPerRequest())) {
+      readyBanks.add(bank);
+    }
+  }
+
+  private void refuseQueue(BankQueue bank, Failure cause) {
+    if (cause.getCode() != ErrorCode.NOT_MIGRATED) {
+      bank.takeAllSubmissions().forEach(submission -> refusals.refuseSubmission(submission, cause));
+      return;
+    }
+    bank.resetAdmission();
+    for (Submission submission : bank.takeSubmissionsIf(Submission::needsMigratedBank)) {
+      if (submission.isCancellation() && !submission.isSent()) {
+        submission.refuse(cause);
+      } else {
+        refusals.refuseSubmission(submission, cause);
+      }
+    }
+    flushBank(bank);
+  }
+
+  public void flushBlockedBanks() {
+    if (!blockedBanks.isEmpty()) {
+      List<BankQueue> banks = List.copyOf(blockedBanks);
+      blockedBanks.clear();
+      banks.forEach(this::flushBank);
+    }
+  }
+
+  public void onTick() {
+    long nowNanos = scheduler.getMonotonicNanos();
+    blockedBanks.forEach(bank -> bank.refuseOverdue(nowNanos, router::describeProblem));
+    requeueLimitedBanks();
+    for (BankQueue bank : readyBanks) {
+      bank.shedBacklog(nowNanos, submission -> refusals.refuseSubmission(submission, OVERLOAD));
+      bank.refuseOverdue(nowNanos, () -> OVERLOAD_CAUSE);
+    }
+    List<Submission> deferred = refusals.onTick();
+    for (int index = deferred.size() - 1; index >= 0; index--) {
+      BankQueue bank = deferred.get(index).getBank();
+      bank.requeueSubmission(deferred.get(index));
+      readyBanks.add(bank);
+    }
+    tracker.onTick();
+    follower.expireDeadlines(nowNanos);
+    reporter.expireDeadlines(nowNanos);
+    sendReadyBanks();
+  }
+
+  /** Refuses new transfers from now on. Runs on any thread. */
+  public void stopAccepting() {
+    isClosed = true;
+    refuseInbox();
+  }
+
+  /** Ends every submission that has left the inbox. */
+  public void close() {
+    requeueLimitedBanks();
+    lingeringBanks.forEach(bank -> bank.refuseAll(Failures.CLOSED));
+    blockedBanks.forEach(bank -> bank.refuseAll(Failures.CLOSED));
+    readyBanks.forEach(bank -> bank.refuseAll(Failures.CLOSED));
+    refusals.close();
+    tracker.close();
+    follower.close();
+  }
+
+  private void refuseInbox() {
+    for (Submission submission = inbox.poll(); submission != null; submission = inbox.poll()) {
+      submission.refuse(Failures.CLOSED);
+    }
+  }
+}

@@ -1,7 +1,0 @@
-/**
- * Internal: sessions with clusters of untrusted replicas, with failover and verified membership.
- */
-@NullMarked
-package io.kestrel.client.session;
-
-import org.jspecify.annotations.NullMarked;
