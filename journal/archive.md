@@ -86,6 +86,5 @@ The scenario `archive` has passed 350 seeds, at about 7 CPU-seconds each. The go
   At an assumed 60 ms each, one bank gets 66 a second and a voter 266. A second, larger filter on the disk would remove nearly all of them.
 - A past balance follows up to 128 links in sequence, which is seconds on a remote bucket.
 - An upload that takes over 2 s per object makes the next voter upload too.
-- A start deletes all files below the floor of its snapshot without asking the archive, even those of a backup that was restored to refill it.
 - Nothing deletes the objects of abandoned uploads or of liars.
 - The scrub does not run faster before a retirement, so unknown damage can outlive the last other copy.

@@ -96,12 +96,23 @@ public interface EntryStore extends EntrySink, MerkleNodeSource {
   default void setPageLoader(EntryTask.Loader loader) {}
 
   /**
-   * Deletes at most {@code maxFileCount} files below the retention floor, and returns their number.
-   * The roots of their segments are kept durably first. Blocks; thread-safe.
+   * Keeps the roots of the stored segments below the retention floor, from {@code start} on. No root
+   * verifies a part of a segment, so its files are renamed and no longer read. Blocks; thread-safe.
+   *
+   * @return the position at which to continue; the floor once no segment is left
    */
-  int deleteBelowRetentionFloor(int maxFileCount);
+  long pinRootsBelowRetentionFloor(long start, int maxSegmentCount);
+
+  /** Returns the first position in any file, or {@link Long#MAX_VALUE}. Thread-safe. */
+  long getFirstFilePosition();
 
   /**
+   * Deletes the files below both the retention floor and {@code end}, a segment boundary. Their
+   * roots must be pinned. Blocks; thread-safe.
+   */
+  void deleteFilesBelow(long end);
+
+/**
    * Returns the missing ranges from the retention floor on, in ascending order, split at segment
    * boundaries. Thread-safe.
    */

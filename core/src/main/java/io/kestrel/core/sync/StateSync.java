@@ -238,8 +238,7 @@ public final class StateSync implements ExecutionListener {
             identityKey,
             ledger,
             storage.proofs(),
-            new Confirmations(client, scheduler),
-            locator::getNewestConfiguration,
+            () -> new Confirmations(client, scheduler), archiveSync::holdsExpiredData, locator::getNewestConfiguration,
             new RemainingClusters(
                 locator::listTrustedClusterIds,
                 locator::getNewestConfiguration,

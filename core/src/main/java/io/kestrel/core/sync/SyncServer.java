@@ -136,7 +136,7 @@ final class SyncServer {
         || (request instanceof SyncRequest.ConfirmRetired && makesClaims)
         || (request instanceof SyncRequest.ConfirmEpochStored && makesClaims)
         || (request instanceof SyncRequest.ConfirmStored(long ledgerSize)
-            && storedHistory.isRetirementSize(ledgerSize))) {
+            && storedHistory.isDepartureSize(ledgerSize))) {
       unknownPeerResponses.submit(recipient, prepareResponse(recipient.peer(), request));
     } else {
       unknownPeerResponses.sendUnavailable(recipient);

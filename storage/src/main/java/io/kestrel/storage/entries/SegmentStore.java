@@ -312,34 +312,50 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
   }
 
   @Override
-  public int deleteBelowRetentionFloor(int maxFileCount) {
-    long end =
-        Math.min(getRetentionFloor(), layout.getSegmentStart(recentEntries.getWrittenSize()));
-    List<SegmentFile> expired = files.listFilesBelow(end, maxFileCount);
-    boolean hasUnprovedFile = false;
-    for (SegmentFile file : expired) {
-      long segmentIndex = file.start() >>> layout.segmentLevel();
-      Hash root = findStoredNode(layout.segmentLevel(), segmentIndex);
-      if (root != null) {
-        pinnedNodes.addNode(layout.segmentLevel(), segmentIndex, root);
-      } else {
-        // No backfill will compare this part of a segment with the peers', so nothing may rely on
-        // it.
-        pinnedNodes.removeDescendants(layout.segmentLevel(), segmentIndex, 0);
-        hasUnprovedFile = true;
-      }
-    }
-    if (!expired.isEmpty()) {
-      pinnedNodes.sync();
-      files.deleteFiles(expired);
-    }
-    if (hasUnprovedFile) {
-      discardCount.incrementAndGet();
-    }
-    return expired.size();
+  public long pinRootsBelowRetentionFloor(long start, int maxSegmentCount) {
+long end = getDeletableSize();
+long position = start;
+for (int count = 0; count < maxSegmentCount; count++) {
+  position = layout.getSegmentStart(files.findNextFileStart(position));
+  if (position >= end) {
+    return end;
   }
+  long segmentIndex = position >>> layout.segmentLevel();
+  Hash root = findStoredNode(layout.segmentLevel(), segmentIndex);
+  if (root != null) {
+    pinnedNodes.addNode(layout.segmentLevel(), segmentIndex, root);
+  } else {
+    // No backfill will compare this part of a segment with the peers', so nothing may rely on it.
+    pinnedNodes.removeDescendants(layout.segmentLevel(), segmentIndex, 0);
+  }
+  if (!files.holdsWholeSegment(position)) {
+    pinnedNodes.sync();
+    files.detachSegment(position);
+  }
+  if (root == null) {
+    discardCount.incrementAndGet();
+  }
+  position = layout.getSegmentEnd(position);
+}
+return position;
+}
 
-  @Override
+@Override
+public long getFirstFilePosition() {
+return files.getFirstFilePosition();
+}
+
+@Override
+public void deleteFilesBelow(long end) {
+pinnedNodes.sync();
+files.deleteFilesBelow(Math.min(end, getDeletableSize()));
+}
+
+private long getDeletableSize() {
+return Math.min(getRetentionFloor(), layout.getSegmentStart(recentEntries.getWrittenSize()));
+}
+
+@Override
   public List<PositionRange> getMissingRanges() {
     return files.listMissingRanges(recentEntries.getWrittenSize());
   }

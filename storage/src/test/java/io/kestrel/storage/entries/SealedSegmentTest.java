@@ -194,7 +194,10 @@ class SealedSegmentTest {
     }
     try (SegmentStore store = openStore(path, frontier)) {
       store.setRetentionFloor(RANGE.start());
-      assertThat(store.deleteBelowRetentionFloor(10)).isEqualTo(3);
+      assertThat(store.pinRootsBelowRetentionFloor(0, 10)).isEqualTo(RANGE.start());
+assertThat(store.getFirstFilePosition()).isZero();
+store.deleteFilesBelow(Long.MAX_VALUE);
+assertThat(store.getFirstFilePosition()).isEqualTo(RANGE.start());
       assertThat(store.getMissingRanges()).isEmpty();
     }
 

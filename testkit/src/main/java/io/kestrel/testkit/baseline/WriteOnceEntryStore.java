@@ -121,8 +121,13 @@ public final class WriteOnceEntryStore implements EntryStore {
   }
 
   @Override
-  public int deleteBelowRetentionFloor(int maxFileCount) {
-    return 0;
+  public long pinRootsBelowRetentionFloor(long start, int maxSegmentCount) { return 0; }
+
+@Override
+public long getFirstFilePosition() { return 0; }
+
+@Override
+public void deleteFilesBelow(long end) {
   }
 
   /** This store never replaces an entry. */

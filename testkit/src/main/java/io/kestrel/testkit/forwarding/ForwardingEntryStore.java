@@ -142,8 +142,13 @@ public abstract class ForwardingEntryStore implements EntryStore {
   }
 
   @Override
-  public int deleteBelowRetentionFloor(int maxFileCount) {
-    return delegate.deleteBelowRetentionFloor(maxFileCount);
+  public long pinRootsBelowRetentionFloor(long start, int maxSegmentCount) { return delegate.pinRootsBelowRetentionFloor(start, maxSegmentCount); }
+
+@Override
+public long getFirstFilePosition() { return delegate.getFirstFilePosition(); }
+
+@Override
+public void deleteFilesBelow(long end) {delegate.deleteFilesBelow(end);
   }
 
   @Override

@@ -54,8 +54,11 @@ final class ArchiveMutations {
             "true",
             createFaultDetector("regionWithTheLastCopyIsNotRetiredBeforeTheRefill"),
             "retirement"),
-        new Mutation(
-            "archive: one voter's balance index counts",
+        new Mutation("archive: a record alone allows a deletion", "core.sync.archive.HistoryPruner", "outcome.value() != null", "true",
+createFaultDetector("voterWithTheLastCopyKeepsItUntilTheArchiveHasIt", false), "the last copy"),
+new Mutation("archive: the last copy's disk is released", "core.sync.history.HistoryHandover", "holdsExpiredData.getAsBoolean()", "false",
+createFaultDetector("removedVoterWithTheLastCopyIsNotReleased"), "released"),
+new Mutation( "archive: one voter's balance index counts",
             "core.sync.archive.BalanceIndexBackfill",
             ">= configuration.getWeakQuorumSize()",
             ">= 1",

@@ -37,15 +37,18 @@ sealed interface ArchiveObject {
       if (manifest == null) {
         return null;
       }
-      RunObjects run = new RunObjects(range, manifest);
-      objects.add(new Manifest(run));
-      IntStream.range(0, run.getGroupCount())
-          .forEach(group -> objects.add(new PartitionGroup(run, group)));
-    }
-    return objects;
-  }
+      objects.addAll(listRunObjects(new RunObjects(range, manifest)));
+}
+return objects;
+}
 
-  /** Reads and verifies the whole object, and returns its size. Blocks. */
+static List<ArchiveObject> listRunObjects(RunObjects run) {
+List<ArchiveObject> objects = new ArrayList<>(List.of(new Manifest(run)));
+IntStream.range(0, run.getGroupCount()).forEach(group -> objects.add(new PartitionGroup(run, group)));
+return objects;
+}
+
+/** Reads and verifies the whole object, and returns its size. Blocks. */
   long verifyContent(ArchiveContext context, ArchiveStore store);
 
   /** The sealed segment with {@code index}. */

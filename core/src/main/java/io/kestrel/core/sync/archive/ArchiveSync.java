@@ -57,7 +57,7 @@ public final class ArchiveSync {
         new HistoryCertifier(
             context,
             new ArchiveFetcher(context, reader, monitor, Topic.BULK_SYNC, BULK_READ_TIMEOUT_NANOS));
-    pruner = new HistoryPruner(context);
+    pruner = new HistoryPruner(context, reader);
     roots = new RootBackfill(context, indexer);
     balances = new BalanceIndexBackfill(context);
     ArchiveFetcher fetcher =
@@ -84,8 +84,8 @@ public final class ArchiveSync {
       }
       local.onFloorChanged();
     }
-    pruner.startNextStep();
-    roots.startNextStep(pruner.getPrunedFloor());
+    pruner.pinNextRoots(); roots.startNextStep(pruner.getPinnedSize());
+if (monitor.getProblem().isEmpty()) { pruner.deleteNextObject(roots::getVerifiedSize); }
     if (roots.isComplete()) {
       balances.startNextSteps();
     }
@@ -114,7 +114,10 @@ public final class ArchiveSync {
             && scrubber.listDamagedRanges().isEmpty());
   }
 
-  /** Returns the record that this replica should submit, or null. */
+  /** Returns whether this disk has data below the floor, which the other voters may have dropped. */
+public boolean holdsExpiredData() { return pruner.holdsExpiredData(); }
+
+/** Returns the record that this replica should submit, or null. */
   public @Nullable Operation findOperation() {
     return certifier.findOperation();
   }

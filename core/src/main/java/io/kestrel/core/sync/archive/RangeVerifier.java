@@ -27,7 +27,7 @@ record RangeVerifier(ArchiveContext context, ArchiveLocation location) {
         onOutcome);
   }
 
-  private void verifyObjects(
+  void verifyObjects(
       Iterator<ArchiveObject> objects, Consumer<ArchiveOutcome<Long>> onOutcome) {
     verifyObject(
         objects.next(),

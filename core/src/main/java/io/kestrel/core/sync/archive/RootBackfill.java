@@ -64,7 +64,9 @@ final class RootBackfill {
     }
   }
 
-  boolean isComplete() {
+  long getVerifiedSize() { return verifiedSize; }
+
+boolean isComplete() {
     return verifiedSize >= Math.min(requiredSize, entries.getRetentionFloor());
   }
 
@@ -80,12 +82,12 @@ final class RootBackfill {
   }
 
   /**
-   * Checks the next roots below {@code prunedFloor}, and fetches them if one is absent or wrong.
+   * Checks the next roots below {@code pinnedSize}, and fetches them if one is absent or wrong.
    */
-  void startNextStep(long prunedFloor) {
-    targetSize = prunedFloor;
-    verifiedSize = Math.min(verifiedSize, prunedFloor);
-    if (isRunning || verifiedSize == prunedFloor) {
+  void startNextStep(long pinnedSize) {
+    targetSize = pinnedSize;
+    verifiedSize = Math.min(verifiedSize, pinnedSize);
+    if (isRunning || verifiedSize == pinnedSize) {
       return;
     }
     isRunning = true;
@@ -99,7 +101,7 @@ final class RootBackfill {
             verifiedSize >>> level,
             (int)
                 Math.min(
-                    (prunedFloor - verifiedSize) >>> level, SyncRequest.GetSegmentRoots.MAX_COUNT),
+                    (pinnedSize - verifiedSize) >>> level, SyncRequest.GetSegmentRoots.MAX_COUNT),
             tree.size() >>> level);
     long startRestoreCount = restoreCount;
     Consumer<@Nullable Boolean> onFinished =

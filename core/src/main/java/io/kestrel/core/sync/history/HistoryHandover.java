@@ -1,5 +1,7 @@
 package io.kestrel.core.sync.history;
 
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import io.kestrel.core.store.ConfigurationProofStore;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.ledger.ClusterState;
@@ -37,6 +39,11 @@ public final class HistoryHandover {
   private final Confirmations confirmations;
   private final RemainingClusters remainingClusters;
 
+/** Whether the disk has data below the retention floor, which some region must then confirm. */
+private final BooleanSupplier holdsExpiredData;
+
+private final Confirmations prefixConfirmations;
+
   /** Returns a cluster's newest proved configuration, which may be beyond the end of the ledger. */
   private final IntFunction<Configuration> newestConfigurations;
 
@@ -52,15 +59,16 @@ public final class HistoryHandover {
       PublicKey identityKey,
       Ledger ledger,
       ConfigurationProofStore proofs,
-      Confirmations confirmations,
-      IntFunction<Configuration> newestConfigurations,
+      Supplier<Confirmations> confirmationsFactory, BooleanSupplier holdsExpiredData, IntFunction<Configuration> newestConfigurations,
       RemainingClusters remainingClusters) {
     this.remainingClusters = remainingClusters;
     this.ownClusterId = ownClusterId;
     this.identityKey = identityKey;
     this.ledger = ledger;
     this.proofs = proofs;
-    this.confirmations = confirmations;
+    this.holdsExpiredData = holdsExpiredData;
+confirmations = confirmationsFactory.get();
+prefixConfirmations = confirmationsFactory.get();
     this.newestConfigurations = newestConfigurations;
   }
 
@@ -77,6 +85,7 @@ public final class HistoryHandover {
       complete = false;
       requiredSize = 0;
       confirmations.clear();
+prefixConfirmations.clear();
     }
   }
 
@@ -114,6 +123,11 @@ public final class HistoryHandover {
         .flatMap(this::streamVoters)
         .forEach(
             voter -> confirmations.renewConfirmation(voter, request, this::countConfirmations));
+if (needsPrefixConfirmation()) {
+var prefixRequest = new SyncRequest.ConfirmStored(getOwnCluster().getHistory().getRetentionFloor());
+ledger.getTopology().clusterIds().stream().flatMap(this::streamVoters)
+ .forEach(voter -> prefixConfirmations.renewConfirmation(voter, prefixRequest, this::countConfirmations));
+}
     pollNextRetirement();
   }
 
@@ -133,10 +147,13 @@ public final class HistoryHandover {
 
   private void countConfirmations() {
     List<Integer> successorIds = listSuccessorIds();
-    complete |= successorIds.stream().filter(this::hasConfirmed).count() > successorIds.size() / 2;
+    complete |= successorIds.stream().filter(this::hasConfirmed).count() > successorIds.size() / 2 && (!needsPrefixConfirmation() || ledger.getTopology().clusterIds().stream().anyMatch(id -> hasConfirmed(prefixConfirmations, id)));
   }
 
-  private boolean hasLeft() {
+  /** The confirmations for a retired cluster always cover the successors' archives. */
+private boolean needsPrefixConfirmation() { return getOwnCluster().isListed() && holdsExpiredData.getAsBoolean(); }
+
+private boolean hasLeft() {
     MemberState member = ledger.findMember(ownClusterId, identityKey);
     return member == null ? wasMember : member.getRole() == MemberRole.RETIRING;
   }
@@ -145,8 +162,9 @@ public final class HistoryHandover {
     return getOwnCluster().isListed() ? List.of(ownClusterId) : remainingClusters.listClusterIds();
   }
 
-  private boolean hasConfirmed(int clusterId) {
-    return streamVoters(clusterId).filter(confirmations::hasConfirmed).count()
+  private boolean hasConfirmed(int clusterId) { return hasConfirmed(confirmations, clusterId); }
+
+private boolean hasConfirmed(Confirmations received, int clusterId) { return streamVoters(clusterId).filter(received::hasConfirmed).count()
         >= newestConfigurations.apply(clusterId).getWeakQuorumSize();
   }
 
