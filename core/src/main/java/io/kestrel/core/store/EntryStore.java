@@ -96,8 +96,9 @@ public interface EntryStore extends EntrySink, MerkleNodeSource {
   default void setPageLoader(EntryTask.Loader loader) {}
 
   /**
-   * Keeps the roots of the stored segments below the retention floor, from {@code start} on. No root
-   * verifies a part of a segment, so its files are renamed and no longer read. Blocks; thread-safe.
+   * Keeps the roots of the stored segments below the retention floor, from {@code start} on. No
+   * root verifies a part of a segment, so its files are renamed and no longer read. Blocks;
+   * thread-safe.
    *
    * @return the position at which to continue; the floor once no segment is left
    */
@@ -112,7 +113,7 @@ public interface EntryStore extends EntrySink, MerkleNodeSource {
    */
   void deleteFilesBelow(long end);
 
-/**
+  /**
    * Returns the missing ranges from the retention floor on, in ascending order, split at segment
    * boundaries. Thread-safe.
    */

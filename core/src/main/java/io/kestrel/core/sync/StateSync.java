@@ -238,7 +238,9 @@ public final class StateSync implements ExecutionListener {
             identityKey,
             ledger,
             storage.proofs(),
-            () -> new Confirmations(client, scheduler), archiveSync::holdsExpiredData, locator::getNewestConfiguration,
+            () -> new Confirmations(client, scheduler),
+            archiveSync::holdsExpiredData,
+            locator::getNewestConfiguration,
             new RemainingClusters(
                 locator::listTrustedClusterIds,
                 locator::getNewestConfiguration,

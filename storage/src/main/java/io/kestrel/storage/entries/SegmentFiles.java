@@ -1,8 +1,5 @@
 package io.kestrel.storage.entries;
 
-import java.util.function.Consumer;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.NavigableSet;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.Hash;
@@ -20,11 +17,14 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentFiles implements AutoCloseable {
   static final String DAMAGED_SUFFIX = ".damaged";
-private static final String DETACHED_SUFFIX = ".detached";
+  private static final String DETACHED_SUFFIX = ".detached";
   private static final int LOCK_COUNT = 64;
   private static final int MAX_READ_BYTES = 256 << 10;
 
@@ -54,7 +54,7 @@ private static final String DETACHED_SUFFIX = ".detached";
   private final LruCache<SegmentFile, SegmentIndex> sealedIndexes =
       new LruCache<>(MAX_CACHED_INDEXES);
   private final NavigableSet<Long> detachedStarts = new ConcurrentSkipListSet<>();
-private final Queue<SegmentFile> cachedFiles = new ArrayDeque<>();
+  private final Queue<SegmentFile> cachedFiles = new ArrayDeque<>();
   private final List<Object> segmentLocks = Stream.generate(Object::new).limit(LOCK_COUNT).toList();
 
   /**
@@ -74,7 +74,7 @@ private final Queue<SegmentFile> cachedFiles = new ArrayDeque<>();
     this.layout = layout;
     SegmentFile.listSealedFiles(directory).forEach(file -> filesByStart.put(file.start(), file));
     detachedStarts.addAll(FileNames.listNumbers(directory, DETACHED_SUFFIX));
-List<Long> partialStarts = FileNames.listNumbers(directory, SegmentFile.PARTIAL_SUFFIX);
+    List<Long> partialStarts = FileNames.listNumbers(directory, SegmentFile.PARTIAL_SUFFIX);
     for (long start : partialStarts.reversed()) {
       SegmentWriter writer = new SegmentWriter(directory, layout, start);
       if (writer.describeFile().end() == start) {
@@ -154,57 +154,62 @@ List<Long> partialStarts = FileNames.listNumbers(directory, SegmentFile.PARTIAL_
   }
 
   /** Returns {@link Long#MAX_VALUE} if no readable file starts at or after {@code position}. */
-long findNextFileStart(long position) {
-return Objects.requireNonNullElse(filesByStart.ceilingKey(position), Long.MAX_VALUE);
-}
+  long findNextFileStart(long position) {
+    return Objects.requireNonNullElse(filesByStart.ceilingKey(position), Long.MAX_VALUE);
+  }
 
-/** Counts detached files too. */
-long getFirstFilePosition() {
-return Math.min(findNextFileStart(0), Objects.requireNonNullElse(detachedStarts.ceiling(0L), Long.MAX_VALUE));
-}
+  /** Counts detached files too. */
+  long getFirstFilePosition() {
+    return Math.min(
+        findNextFileStart(0),
+        Objects.requireNonNullElse(detachedStarts.ceiling(0L), Long.MAX_VALUE));
+  }
 
-boolean holdsWholeSegment(long start) {
-SegmentFile file = findFile(start);
-while (file != null && file.end() < layout.getSegmentEnd(start)) {
-  file = findFile(file.end());
-}
-return file != null;
-}
+  boolean holdsWholeSegment(long start) {
+    SegmentFile file = findFile(start);
+    while (file != null && file.end() < layout.getSegmentEnd(start)) {
+      file = findFile(file.end());
+    }
+    return file != null;
+  }
 
-/** Keeps the files of the segment at {@code start} on the disk, and stops reading them. */
-void detachSegment(long start) {
-removeFiles(start, layout.getSegmentEnd(start), file -> {
-  directory.rename(file.getName(), FileNames.formatName(file.start(), DETACHED_SUFFIX));
-  detachedStarts.add(file.start());
-});
-}
+  /** Keeps the files of the segment at {@code start} on the disk, and stops reading them. */
+  void detachSegment(long start) {
+    removeFiles(
+        start,
+        layout.getSegmentEnd(start),
+        file -> {
+          directory.rename(file.getName(), FileNames.formatName(file.start(), DETACHED_SUFFIX));
+          detachedStarts.add(file.start());
+        });
+  }
 
-void deleteFilesBelow(long end) {
-removeFiles(0, end, file -> directory.delete(file.getName()));
-for (long start : detachedStarts.headSet(end)) {
-  directory.delete(FileNames.formatName(start, DETACHED_SUFFIX));
-  detachedStarts.remove(start);
-}
-}
+  void deleteFilesBelow(long end) {
+    removeFiles(0, end, file -> directory.delete(file.getName()));
+    for (long start : detachedStarts.headSet(end)) {
+      directory.delete(FileNames.formatName(start, DETACHED_SUFFIX));
+      detachedStarts.remove(start);
+    }
+  }
 
-private void removeFiles(long start, long end, Consumer<SegmentFile> removal) {
-// The name of the file of pinned nodes must be durable before any removal is.
-directory.sync();
-for (long fileStart : filesByStart.subMap(start, end).keySet()) {
-synchronized (getSegmentLock(fileStart)) {
-SegmentFile file = findFile(fileStart);
-if (file != null) {
-removeFile(file);
-closeFile(file);
-removal.accept(file);
-// The old name must be gone durably before another file covers its positions.
-directory.sync();
-}
-}
-}
-}
+  private void removeFiles(long start, long end, Consumer<SegmentFile> removal) {
+    // The name of the file of pinned nodes must be durable before any removal is.
+    directory.sync();
+    for (long fileStart : filesByStart.subMap(start, end).keySet()) {
+      synchronized (getSegmentLock(fileStart)) {
+        SegmentFile file = findFile(fileStart);
+        if (file != null) {
+          removeFile(file);
+          closeFile(file);
+          removal.accept(file);
+          // The old name must be gone durably before another file covers its positions.
+          directory.sync();
+        }
+      }
+    }
+  }
 
-boolean holdsPosition(long position) {
+  boolean holdsPosition(long position) {
     return findFile(position) != null;
   }
 

@@ -313,49 +313,50 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
 
   @Override
   public long pinRootsBelowRetentionFloor(long start, int maxSegmentCount) {
-long end = getDeletableSize();
-long position = start;
-for (int count = 0; count < maxSegmentCount; count++) {
-  position = layout.getSegmentStart(files.findNextFileStart(position));
-  if (position >= end) {
-    return end;
+    long end = getDeletableSize();
+    long position = start;
+    for (int count = 0; count < maxSegmentCount; count++) {
+      position = layout.getSegmentStart(files.findNextFileStart(position));
+      if (position >= end) {
+        return end;
+      }
+      long segmentIndex = position >>> layout.segmentLevel();
+      Hash root = findStoredNode(layout.segmentLevel(), segmentIndex);
+      if (root != null) {
+        pinnedNodes.addNode(layout.segmentLevel(), segmentIndex, root);
+      } else {
+        // No backfill will compare this part of a segment with the peers', so nothing may rely on
+        // it.
+        pinnedNodes.removeDescendants(layout.segmentLevel(), segmentIndex, 0);
+      }
+      if (!files.holdsWholeSegment(position)) {
+        pinnedNodes.sync();
+        files.detachSegment(position);
+      }
+      if (root == null) {
+        discardCount.incrementAndGet();
+      }
+      position = layout.getSegmentEnd(position);
+    }
+    return position;
   }
-  long segmentIndex = position >>> layout.segmentLevel();
-  Hash root = findStoredNode(layout.segmentLevel(), segmentIndex);
-  if (root != null) {
-    pinnedNodes.addNode(layout.segmentLevel(), segmentIndex, root);
-  } else {
-    // No backfill will compare this part of a segment with the peers', so nothing may rely on it.
-    pinnedNodes.removeDescendants(layout.segmentLevel(), segmentIndex, 0);
+
+  @Override
+  public long getFirstFilePosition() {
+    return files.getFirstFilePosition();
   }
-  if (!files.holdsWholeSegment(position)) {
+
+  @Override
+  public void deleteFilesBelow(long end) {
     pinnedNodes.sync();
-    files.detachSegment(position);
+    files.deleteFilesBelow(Math.min(end, getDeletableSize()));
   }
-  if (root == null) {
-    discardCount.incrementAndGet();
+
+  private long getDeletableSize() {
+    return Math.min(getRetentionFloor(), layout.getSegmentStart(recentEntries.getWrittenSize()));
   }
-  position = layout.getSegmentEnd(position);
-}
-return position;
-}
 
-@Override
-public long getFirstFilePosition() {
-return files.getFirstFilePosition();
-}
-
-@Override
-public void deleteFilesBelow(long end) {
-pinnedNodes.sync();
-files.deleteFilesBelow(Math.min(end, getDeletableSize()));
-}
-
-private long getDeletableSize() {
-return Math.min(getRetentionFloor(), layout.getSegmentStart(recentEntries.getWrittenSize()));
-}
-
-@Override
+  @Override
   public List<PositionRange> getMissingRanges() {
     return files.listMissingRanges(recentEntries.getWrittenSize());
   }

@@ -195,9 +195,9 @@ class SealedSegmentTest {
     try (SegmentStore store = openStore(path, frontier)) {
       store.setRetentionFloor(RANGE.start());
       assertThat(store.pinRootsBelowRetentionFloor(0, 10)).isEqualTo(RANGE.start());
-assertThat(store.getFirstFilePosition()).isZero();
-store.deleteFilesBelow(Long.MAX_VALUE);
-assertThat(store.getFirstFilePosition()).isEqualTo(RANGE.start());
+      assertThat(store.getFirstFilePosition()).isZero();
+      store.deleteFilesBelow(Long.MAX_VALUE);
+      assertThat(store.getFirstFilePosition()).isEqualTo(RANGE.start());
       assertThat(store.getMissingRanges()).isEmpty();
     }
 

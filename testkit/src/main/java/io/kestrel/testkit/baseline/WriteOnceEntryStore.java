@@ -121,14 +121,17 @@ public final class WriteOnceEntryStore implements EntryStore {
   }
 
   @Override
-  public long pinRootsBelowRetentionFloor(long start, int maxSegmentCount) { return 0; }
-
-@Override
-public long getFirstFilePosition() { return 0; }
-
-@Override
-public void deleteFilesBelow(long end) {
+  public long pinRootsBelowRetentionFloor(long start, int maxSegmentCount) {
+    return 0;
   }
+
+  @Override
+  public long getFirstFilePosition() {
+    return 0;
+  }
+
+  @Override
+  public void deleteFilesBelow(long end) {}
 
   /** This store never replaces an entry. */
   @Override

@@ -142,13 +142,18 @@ public abstract class ForwardingEntryStore implements EntryStore {
   }
 
   @Override
-  public long pinRootsBelowRetentionFloor(long start, int maxSegmentCount) { return delegate.pinRootsBelowRetentionFloor(start, maxSegmentCount); }
+  public long pinRootsBelowRetentionFloor(long start, int maxSegmentCount) {
+    return delegate.pinRootsBelowRetentionFloor(start, maxSegmentCount);
+  }
 
-@Override
-public long getFirstFilePosition() { return delegate.getFirstFilePosition(); }
+  @Override
+  public long getFirstFilePosition() {
+    return delegate.getFirstFilePosition();
+  }
 
-@Override
-public void deleteFilesBelow(long end) {delegate.deleteFilesBelow(end);
+  @Override
+  public void deleteFilesBelow(long end) {
+    delegate.deleteFilesBelow(end);
   }
 
   @Override

@@ -1,20 +1,20 @@
 package io.kestrel.testkit.simulator;
 
-import io.kestrel.storage.DirectoryStorage;
-import io.kestrel.storage.disk.Directory;
-import io.kestrel.core.store.PositionRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.sync.message.SyncMessage;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.protocol.command.HistoryStatement;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.storage.DirectoryStorage;
 import io.kestrel.storage.archive.ObjectStores;
+import io.kestrel.storage.disk.Directory;
 import io.kestrel.testkit.disk.SimulatedObjectStore;
 import io.kestrel.testkit.disk.SimulatedStorage;
 import java.time.Duration;
@@ -303,73 +303,84 @@ class ArchiveFaultTest extends ArchiveScenarioSteps {
   }
 
   /** A disk that was restored from a backup has the entries, and no ID runs. */
-@ParameterizedTest @ValueSource(booleans = {true, false}) void voterWithTheLastCopyKeepsItUntilTheArchiveHasIt(boolean lacksIdRuns) {
-TransferReceipt old = startSmallNetwork(4);
-SimulatedReplica holder = stopVoterWithWholeHistory();
-SimulatedObjectStore store = setNewArchive(FRANKFURT);
-dropPrefixAndBlockRecords();
-store.deleteObjects("segment-");
-store.deleteObjects("run-");
-if (lacksIdRuns) {
-  Directory runs = holder.getDisk().getRoot().openSubdirectory(DirectoryStorage.ID_INDEX_DIRECTORY);
-runs.listFiles("").forEach(runs::delete);
-}
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void voterWithTheLastCopyKeepsItUntilTheArchiveHasIt(boolean lacksIdRuns) {
+    TransferReceipt old = startSmallNetwork(4);
+    SimulatedReplica holder = stopVoterWithWholeHistory();
+    SimulatedObjectStore store = setNewArchive(FRANKFURT);
+    dropPrefixAndBlockRecords();
+    store.deleteObjects("segment-");
+    store.deleteObjects("run-");
+    if (lacksIdRuns) {
+      Directory runs =
+          holder.getDisk().getRoot().openSubdirectory(DirectoryStorage.ID_INDEX_DIRECTORY);
+      runs.listFiles("").forEach(runs::delete);
+    }
 
-holder.start();
-simulation.runFor(TIME_TO_VOTE.multipliedBy(2));
+    holder.start();
+    simulation.runFor(TIME_TO_VOTE.multipliedBy(2));
 
-assertThat(holdsFirstEntry(holder)).as("the last copy").isTrue();
-interceptor.setRule(transmission -> transmission.deliver());
-if (lacksIdRuns) {
-  var _ = simulation.getArchives().setArchive(FRANKFURT, null, 0);
-}
-waitUntilIntact(FRANKFURT);
-runUntil("the deletion", () -> lacksIdRuns || !holdsFirstEntry(holder));
-holder.destroy();
-assertRetryKeepsPosition(old);
-assertServesAllEntries(getLeader(FRANKFURT));
-}
+    assertThat(holdsFirstEntry(holder)).as("the last copy").isTrue();
+    interceptor.setRule(transmission -> transmission.deliver());
+    if (lacksIdRuns) {
+      var _ = simulation.getArchives().setArchive(FRANKFURT, null, 0);
+    }
+    waitUntilIntact(FRANKFURT);
+    runUntil("the deletion", () -> lacksIdRuns || !holdsFirstEntry(holder));
+    holder.destroy();
+    assertRetryKeepsPosition(old);
+    assertServesAllEntries(getLeader(FRANKFURT));
+  }
 
-@Test
-void removedVoterWithTheLastCopyIsNotReleased() {
-startSmallNetwork(4);
-SimulatedReplica holder = stopVoterWithWholeHistory();
-SimulatedObjectStore store = setNewArchive(FRANKFURT);
-dropPrefixAndBlockRecords();
-store.setDown(true);
-holder.start(); waitUntilComplete(holder);
+  @Test
+  void removedVoterWithTheLastCopyIsNotReleased() {
+    startSmallNetwork(4);
+    SimulatedReplica holder = stopVoterWithWholeHistory();
+    SimulatedObjectStore store = setNewArchive(FRANKFURT);
+    dropPrefixAndBlockRecords();
+    store.setDown(true);
+    holder.start();
+    waitUntilComplete(holder);
 
-waitUntilVoting(replaceMember(holder));
-simulation.runFor(TIME_TO_VOTE.multipliedBy(2));
+    waitUntilVoting(replaceMember(holder));
+    simulation.runFor(TIME_TO_VOTE.multipliedBy(2));
 
-assertThat(holder.getReplica().getStatus().membership().canBeSwitchedOff()).as("released").isFalse();
-store.setDown(false);
-switchOff(holder);
-}
+    assertThat(holder.getReplica().getStatus().membership().canBeSwitchedOff())
+        .as("released")
+        .isFalse();
+    store.setDown(false);
+    switchOff(holder);
+  }
 
-private SimulatedReplica stopVoterWithWholeHistory() {
-growLedger(2_000);
-simulation.runFor(TIME_TO_VOTE);
-SimulatedReplica voter = listFollowers(FRANKFURT).getFirst();
-voter.kill();
-return voter;
-}
+  private SimulatedReplica stopVoterWithWholeHistory() {
+    growLedger(2_000);
+    simulation.runFor(TIME_TO_VOTE);
+    SimulatedReplica voter = listFollowers(FRANKFURT).getFirst();
+    voter.kill();
+    return voter;
+  }
 
-/** The dropped prefix has a final ID run, and ends below the stopped voter's entries. */
-private void dropPrefixAndBlockRecords() {
-runUntil("a record", () -> simulation.getArchives().getHistory(FRANKFURT).heldSize() > 0);
-interceptor.setRule(transmission -> { if (!(transmission.getMessage() instanceof SyncRequest.SignHistory)) { transmission.deliver(); } });
-waitUntilDropped(FRANKFURT, FINAL_RUN_ENTRY_COUNT);
-growLedger(3_000);
-simulation.runFor(LONG_OUTAGE);
-}
+  /** The dropped prefix has a final ID run, and ends below the stopped voter's entries. */
+  private void dropPrefixAndBlockRecords() {
+    runUntil("a record", () -> simulation.getArchives().getHistory(FRANKFURT).heldSize() > 0);
+    interceptor.setRule(
+        transmission -> {
+          if (!(transmission.getMessage() instanceof SyncRequest.SignHistory)) {
+            transmission.deliver();
+          }
+        });
+    waitUntilDropped(FRANKFURT, FINAL_RUN_ENTRY_COUNT);
+    growLedger(3_000);
+    simulation.runFor(LONG_OUTAGE);
+  }
 
-private static boolean holdsFirstEntry(SimulatedReplica replica) {
-return !replica.getStorage().entries().readEntries(new PositionRange(0, 1), 1).isEmpty();
-}
+  private static boolean holdsFirstEntry(SimulatedReplica replica) {
+    return !replica.getStorage().entries().readEntries(new PositionRange(0, 1), 1).isEmpty();
+  }
 
-/** A detector of {@code MutationTest}. */
-void runLyingSegmentUploader() {
+  /** A detector of {@code MutationTest}. */
+  void runLyingSegmentUploader() {
     lyingUploaderNeitherRecordsNorBlocksARange("segment-");
   }
 

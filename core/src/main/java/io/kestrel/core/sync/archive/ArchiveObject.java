@@ -38,17 +38,18 @@ sealed interface ArchiveObject {
         return null;
       }
       objects.addAll(listRunObjects(new RunObjects(range, manifest)));
-}
-return objects;
-}
+    }
+    return objects;
+  }
 
-static List<ArchiveObject> listRunObjects(RunObjects run) {
-List<ArchiveObject> objects = new ArrayList<>(List.of(new Manifest(run)));
-IntStream.range(0, run.getGroupCount()).forEach(group -> objects.add(new PartitionGroup(run, group)));
-return objects;
-}
+  static List<ArchiveObject> listRunObjects(RunObjects run) {
+    List<ArchiveObject> objects = new ArrayList<>(List.of(new Manifest(run)));
+    IntStream.range(0, run.getGroupCount())
+        .forEach(group -> objects.add(new PartitionGroup(run, group)));
+    return objects;
+  }
 
-/** Reads and verifies the whole object, and returns its size. Blocks. */
+  /** Reads and verifies the whole object, and returns its size. Blocks. */
   long verifyContent(ArchiveContext context, ArchiveStore store);
 
   /** The sealed segment with {@code index}. */

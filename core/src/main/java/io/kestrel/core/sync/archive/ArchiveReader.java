@@ -40,9 +40,12 @@ final class ArchiveReader {
    * Returns a position at which a read has failed its verification, or {@link Entry#NO_POSITION}.
    */
   long takeSuspectPosition() {
-    return suspectPosition.getAndSet(Entry.NO_POSITION); }
+    return suspectPosition.getAndSet(Entry.NO_POSITION);
+  }
 
-void recordSuspectPosition(long position) { suspectPosition.set(position); }
+  void recordSuspectPosition(long position) {
+    suspectPosition.set(position);
+  }
 
   /**
    * Returns the blocking step that answers {@code request}, or null unless the region may have

@@ -84,8 +84,11 @@ public final class ArchiveSync {
       }
       local.onFloorChanged();
     }
-    pruner.pinNextRoots(); roots.startNextStep(pruner.getPinnedSize());
-if (monitor.getProblem().isEmpty()) { pruner.deleteNextObject(roots::getVerifiedSize); }
+    pruner.pinNextRoots();
+    roots.startNextStep(pruner.getPinnedSize());
+    if (monitor.getProblem().isEmpty()) {
+      pruner.deleteNextObject(roots::getVerifiedSize);
+    }
     if (roots.isComplete()) {
       balances.startNextSteps();
     }
@@ -114,10 +117,14 @@ if (monitor.getProblem().isEmpty()) { pruner.deleteNextObject(roots::getVerified
             && scrubber.listDamagedRanges().isEmpty());
   }
 
-  /** Returns whether this disk has data below the floor, which the other voters may have dropped. */
-public boolean holdsExpiredData() { return pruner.holdsExpiredData(); }
+  /**
+   * Returns whether this disk has data below the floor, which the other voters may have dropped.
+   */
+  public boolean holdsExpiredData() {
+    return pruner.holdsExpiredData();
+  }
 
-/** Returns the record that this replica should submit, or null. */
+  /** Returns the record that this replica should submit, or null. */
   public @Nullable Operation findOperation() {
     return certifier.findOperation();
   }

@@ -1,19 +1,19 @@
 package io.kestrel.core.sync.archive;
 
-import io.kestrel.core.store.PositionRange;
-import io.kestrel.core.store.RunManifest;
-import io.kestrel.protocol.command.ArchivedRange;
-import io.kestrel.ledger.Archive;
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongSupplier;
-import java.util.concurrent.TimeUnit;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
+
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.IdStore;
+import io.kestrel.core.store.PositionRange;
+import io.kestrel.core.store.RunManifest;
+import io.kestrel.ledger.Archive;
+import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.protocol.command.IdRun;
-import java.util.Optional;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the ledger's retention floor to the disk. A record says only that the archive once had a
@@ -21,11 +21,11 @@ import java.util.Optional;
  * replica thread.
  */
 final class HistoryPruner {
-private static final int STEP_SEGMENT_COUNT = 256;
-private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int STEP_SEGMENT_COUNT = 256;
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-private final ArchiveReader reader;
-private final ArchiveContext context;
+  private final ArchiveReader reader;
+  private final ArchiveContext context;
   private final EntryStore entries;
   private final IdStore index;
 
@@ -35,16 +35,16 @@ private final ArchiveContext context;
   private long pendingLedgerSize;
 
   /** The roots of all stored segments below this are pinned. */
-private long pinnedSize;
+  private long pinnedSize;
 
-private long retryNanos = Long.MIN_VALUE;
-private boolean isPinning;
-private boolean isDeleting;
+  private long retryNanos = Long.MIN_VALUE;
+  private boolean isPinning;
+  private boolean isDeleting;
 
-HistoryPruner(ArchiveContext context, ArchiveReader reader) {
-this.context = context;
-this.reader = reader;
-entries = context.storage().entries();
+  HistoryPruner(ArchiveContext context, ArchiveReader reader) {
+    this.context = context;
+    this.reader = reader;
+    entries = context.storage().entries();
     index = context.storage().idIndex();
   }
 
@@ -78,103 +78,141 @@ entries = context.storage().entries();
     return false;
   }
 
-  /** Returns whether the disk has entries or ID runs that the retention floor no longer requires. */
-boolean holdsExpiredData() {
-long floor = getLedgerFloor(); return entries.getFirstFilePosition() < floor || findExpiredRun(floor) != null;
-}
+  /**
+   * Returns whether the disk has entries or ID runs that the retention floor no longer requires.
+   */
+  boolean holdsExpiredData() {
+    long floor = getLedgerFloor();
+    return entries.getFirstFilePosition() < floor || findExpiredRun(floor) != null;
+  }
 
-void pinNextRoots() {
-long start = pinnedSize;
-if (isPinning || start >= entries.getRetentionFloor()) {
-  return;
-}
-isPinning = true;
-context.environment().workers().submit(
-  Workers.Pool.MAINTENANCE,
-  () -> entries.pinRootsBelowRetentionFloor(start, STEP_SEGMENT_COUNT),
-  end -> {
-    isPinning = false;
-    if (pinnedSize == start && end > start) {
-      pinnedSize = Math.min(end, entries.getRetentionFloor());
-      pinNextRoots();
+  void pinNextRoots() {
+    long start = pinnedSize;
+    if (isPinning || start >= entries.getRetentionFloor()) {
+      return;
     }
-  });
-}
-
-/** Deletes the next segment or ID run below {@code verifiedSize}, whose roots are verified. */
-void deleteNextObject(LongSupplier verifiedSize) {
-Archive archive = context.getHistory().archive();
-if (isDeleting || archive == null || context.getNowNanos() < retryNanos) {
-  return;
-}
-long end = Math.min(Math.min(getPinnedSize(), verifiedSize.getAsLong()), context.getHistory().heldSize());
-long position = entries.getFirstFilePosition();
-Runnable next = () -> deleteNextObject(verifiedSize);
-IdRun run = findExpiredRun(Math.min(position, end));
-if (run != null) {
-  deleteRun(archive, run, next);
-} else if (position < end) {
-  deleteSegment(archive, context.getSegmentRange(position), next);
-}
-}
-
-private void deleteSegment(Archive archive, PositionRange segment, Runnable next) {
-ArchivedRange range = requireNonNull(archive.findRange(segment.start()));
-verifyObjects(archive, range,
-  List.of(new ArchiveObject.Segment(range, segment.start() >>> context.getSegmentLevel())),
-  () -> runDeletion(() -> entries.deleteFilesBelow(segment.end()), "archived_entries_dropped", next));
-}
-
-/** Deletes the blocks of {@code finalRun}, and the smaller runs that it covers. */
-private void deleteRun(Archive archive, IdRun finalRun, Runnable next) {
-ArchivedRange range = requireNonNull(archive.findRange(finalRun.end() - 1));
-RunManifest manifest = index.findManifest(finalRun);
-if (manifest != null) {
-Runnable deletion = () -> index.listLocalRuns().stream()
-    .filter(run -> finalRun.coversRun(run) && finalRun.end() <= entries.getRetentionFloor())
-    .forEach(this::dropRun);
-verifyObjects(archive, range, ArchiveObject.listRunObjects(new RunObjects(range, manifest)),
-  () -> runDeletion(deletion, "archived_run_dropped", next));
-}
-}
-
-private void verifyObjects(Archive archive, ArchivedRange range, List<ArchiveObject> objects, Runnable onIntact) {
-isDeleting = true;
-new RangeVerifier(context, archive.location()).verifyObjects(objects.iterator(), outcome -> {
-  if (outcome.value() != null) {
-    onIntact.run();
-    return;
+    isPinning = true;
+    context
+        .environment()
+        .workers()
+        .submit(
+            Workers.Pool.MAINTENANCE,
+            () -> entries.pinRootsBelowRetentionFloor(start, STEP_SEGMENT_COUNT),
+            end -> {
+              isPinning = false;
+              if (pinnedSize == start && end > start) {
+                pinnedSize = Math.min(end, entries.getRetentionFloor());
+                pinNextRoots();
+              }
+            });
   }
-  isDeleting = false;
-  retryNanos = context.getNowNanos() + RETRY_DELAY_NANOS;
-  context.environment().diagnostics().recordRejection(
-      "archive_read_back_failed", "the local copy of start=%d is kept: %s", range.start(), outcome.problem());
-  if (outcome.isDamaged()) {
-    reader.recordSuspectPosition(range.start());
+
+  /** Deletes the next segment or ID run below {@code verifiedSize}, whose roots are verified. */
+  void deleteNextObject(LongSupplier verifiedSize) {
+    Archive archive = context.getHistory().archive();
+    if (isDeleting || archive == null || context.getNowNanos() < retryNanos) {
+      return;
+    }
+    long end =
+        Math.min(
+            Math.min(getPinnedSize(), verifiedSize.getAsLong()), context.getHistory().heldSize());
+    long position = entries.getFirstFilePosition();
+    Runnable next = () -> deleteNextObject(verifiedSize);
+    IdRun run = findExpiredRun(Math.min(position, end));
+    if (run != null) {
+      deleteRun(archive, run, next);
+    } else if (position < end) {
+      deleteSegment(archive, context.getSegmentRange(position), next);
+    }
   }
-});
-}
 
-private void runDeletion(Runnable deletion, String eventName, Runnable next) {
-context.environment().workers().submit(Workers.Pool.MAINTENANCE,
-  () -> { deletion.run(); return true; },
-  _ -> {
-    isDeleting = false;
-    context.environment().diagnostics().countEvent(eventName);
-    next.run();
-  });
-}
+  private void deleteSegment(Archive archive, PositionRange segment, Runnable next) {
+    ArchivedRange range = requireNonNull(archive.findRange(segment.start()));
+    verifyObjects(
+        archive,
+        range,
+        List.of(new ArchiveObject.Segment(range, segment.start() >>> context.getSegmentLevel())),
+        () ->
+            runDeletion(
+                () -> entries.deleteFilesBelow(segment.end()), "archived_entries_dropped", next));
+  }
 
-/** Returns a final run below {@code end} that has its filters here, and covers a local run. */
-private @Nullable IdRun findExpiredRun(long end) {
-List<IdRun> localRuns = index.listLocalRuns();
-return context.signer().ledger().getCertifiedRuns().runs().stream()
-  .filter(run -> run.end() <= end && isFinal(run) && localRuns.stream().anyMatch(run::coversRun))
-  .filter(run -> index.findManifest(run) != null)
-  .findFirst().orElse(null);
-}
+  /** Deletes the blocks of {@code finalRun}, and the smaller runs that it covers. */
+  private void deleteRun(Archive archive, IdRun finalRun, Runnable next) {
+    ArchivedRange range = requireNonNull(archive.findRange(finalRun.end() - 1));
+    RunManifest manifest = index.findManifest(finalRun);
+    if (manifest != null) {
+      Runnable deletion =
+          () ->
+              index.listLocalRuns().stream()
+                  .filter(
+                      run ->
+                          finalRun.coversRun(run) && finalRun.end() <= entries.getRetentionFloor())
+                  .forEach(this::dropRun);
+      verifyObjects(
+          archive,
+          range,
+          ArchiveObject.listRunObjects(new RunObjects(range, manifest)),
+          () -> runDeletion(deletion, "archived_run_dropped", next));
+    }
+  }
 
-private void dropRun(IdRun run) {
+  private void verifyObjects(
+      Archive archive, ArchivedRange range, List<ArchiveObject> objects, Runnable onIntact) {
+    isDeleting = true;
+    new RangeVerifier(context, archive.location())
+        .verifyObjects(
+            objects.iterator(),
+            outcome -> {
+              if (outcome.value() != null) {
+                onIntact.run();
+                return;
+              }
+              isDeleting = false;
+              retryNanos = context.getNowNanos() + RETRY_DELAY_NANOS;
+              context
+                  .environment()
+                  .diagnostics()
+                  .recordRejection(
+                      "archive_read_back_failed",
+                      "the local copy of start=%d is kept: %s",
+                      range.start(),
+                      outcome.problem());
+              if (outcome.isDamaged()) {
+                reader.recordSuspectPosition(range.start());
+              }
+            });
+  }
+
+  private void runDeletion(Runnable deletion, String eventName, Runnable next) {
+    context
+        .environment()
+        .workers()
+        .submit(
+            Workers.Pool.MAINTENANCE,
+            () -> {
+              deletion.run();
+              return true;
+            },
+            _ -> {
+              isDeleting = false;
+              context.environment().diagnostics().countEvent(eventName);
+              next.run();
+            });
+  }
+
+  /** Returns a final run below {@code end} that has its filters here, and covers a local run. */
+  private @Nullable IdRun findExpiredRun(long end) {
+    List<IdRun> localRuns = index.listLocalRuns();
+    return context.signer().ledger().getCertifiedRuns().runs().stream()
+        .filter(
+            run -> run.end() <= end && isFinal(run) && localRuns.stream().anyMatch(run::coversRun))
+        .filter(run -> index.findManifest(run) != null)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void dropRun(IdRun run) {
     if (isFinal(run)) {
       index.deleteBlocks(run);
     } else {

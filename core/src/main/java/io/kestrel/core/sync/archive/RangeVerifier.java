@@ -27,8 +27,7 @@ record RangeVerifier(ArchiveContext context, ArchiveLocation location) {
         onOutcome);
   }
 
-  void verifyObjects(
-      Iterator<ArchiveObject> objects, Consumer<ArchiveOutcome<Long>> onOutcome) {
+  void verifyObjects(Iterator<ArchiveObject> objects, Consumer<ArchiveOutcome<Long>> onOutcome) {
     verifyObject(
         objects.next(),
         outcome -> {

@@ -64,9 +64,11 @@ final class RootBackfill {
     }
   }
 
-  long getVerifiedSize() { return verifiedSize; }
+  long getVerifiedSize() {
+    return verifiedSize;
+  }
 
-boolean isComplete() {
+  boolean isComplete() {
     return verifiedSize >= Math.min(requiredSize, entries.getRetentionFloor());
   }
 
@@ -81,9 +83,7 @@ boolean isComplete() {
     requireAllRoots();
   }
 
-  /**
-   * Checks the next roots below {@code pinnedSize}, and fetches them if one is absent or wrong.
-   */
+  /** Checks the next roots below {@code pinnedSize}, and fetches them if one is absent or wrong. */
   void startNextStep(long pinnedSize) {
     targetSize = pinnedSize;
     verifiedSize = Math.min(verifiedSize, pinnedSize);

@@ -1,7 +1,5 @@
 package io.kestrel.core.sync.history;
 
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import io.kestrel.core.store.ConfigurationProofStore;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.ledger.ClusterState;
@@ -14,7 +12,9 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Voter;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -39,10 +39,10 @@ public final class HistoryHandover {
   private final Confirmations confirmations;
   private final RemainingClusters remainingClusters;
 
-/** Whether the disk has data below the retention floor, which some region must then confirm. */
-private final BooleanSupplier holdsExpiredData;
+  /** Whether the disk has data below the retention floor, which some region must then confirm. */
+  private final BooleanSupplier holdsExpiredData;
 
-private final Confirmations prefixConfirmations;
+  private final Confirmations prefixConfirmations;
 
   /** Returns a cluster's newest proved configuration, which may be beyond the end of the ledger. */
   private final IntFunction<Configuration> newestConfigurations;
@@ -59,7 +59,9 @@ private final Confirmations prefixConfirmations;
       PublicKey identityKey,
       Ledger ledger,
       ConfigurationProofStore proofs,
-      Supplier<Confirmations> confirmationsFactory, BooleanSupplier holdsExpiredData, IntFunction<Configuration> newestConfigurations,
+      Supplier<Confirmations> confirmationsFactory,
+      BooleanSupplier holdsExpiredData,
+      IntFunction<Configuration> newestConfigurations,
       RemainingClusters remainingClusters) {
     this.remainingClusters = remainingClusters;
     this.ownClusterId = ownClusterId;
@@ -67,8 +69,8 @@ private final Confirmations prefixConfirmations;
     this.ledger = ledger;
     this.proofs = proofs;
     this.holdsExpiredData = holdsExpiredData;
-confirmations = confirmationsFactory.get();
-prefixConfirmations = confirmationsFactory.get();
+    confirmations = confirmationsFactory.get();
+    prefixConfirmations = confirmationsFactory.get();
     this.newestConfigurations = newestConfigurations;
   }
 
@@ -85,7 +87,7 @@ prefixConfirmations = confirmationsFactory.get();
       complete = false;
       requiredSize = 0;
       confirmations.clear();
-prefixConfirmations.clear();
+      prefixConfirmations.clear();
     }
   }
 
@@ -123,11 +125,16 @@ prefixConfirmations.clear();
         .flatMap(this::streamVoters)
         .forEach(
             voter -> confirmations.renewConfirmation(voter, request, this::countConfirmations));
-if (needsPrefixConfirmation()) {
-var prefixRequest = new SyncRequest.ConfirmStored(getOwnCluster().getHistory().getRetentionFloor());
-ledger.getTopology().clusterIds().stream().flatMap(this::streamVoters)
- .forEach(voter -> prefixConfirmations.renewConfirmation(voter, prefixRequest, this::countConfirmations));
-}
+    if (needsPrefixConfirmation()) {
+      var prefixRequest =
+          new SyncRequest.ConfirmStored(getOwnCluster().getHistory().getRetentionFloor());
+      ledger.getTopology().clusterIds().stream()
+          .flatMap(this::streamVoters)
+          .forEach(
+              voter ->
+                  prefixConfirmations.renewConfirmation(
+                      voter, prefixRequest, this::countConfirmations));
+    }
     pollNextRetirement();
   }
 
@@ -147,13 +154,19 @@ ledger.getTopology().clusterIds().stream().flatMap(this::streamVoters)
 
   private void countConfirmations() {
     List<Integer> successorIds = listSuccessorIds();
-    complete |= successorIds.stream().filter(this::hasConfirmed).count() > successorIds.size() / 2 && (!needsPrefixConfirmation() || ledger.getTopology().clusterIds().stream().anyMatch(id -> hasConfirmed(prefixConfirmations, id)));
+    complete |=
+        successorIds.stream().filter(this::hasConfirmed).count() > successorIds.size() / 2
+            && (!needsPrefixConfirmation()
+                || ledger.getTopology().clusterIds().stream()
+                    .anyMatch(id -> hasConfirmed(prefixConfirmations, id)));
   }
 
   /** The confirmations for a retired cluster always cover the successors' archives. */
-private boolean needsPrefixConfirmation() { return getOwnCluster().isListed() && holdsExpiredData.getAsBoolean(); }
+  private boolean needsPrefixConfirmation() {
+    return getOwnCluster().isListed() && holdsExpiredData.getAsBoolean();
+  }
 
-private boolean hasLeft() {
+  private boolean hasLeft() {
     MemberState member = ledger.findMember(ownClusterId, identityKey);
     return member == null ? wasMember : member.getRole() == MemberRole.RETIRING;
   }
@@ -162,9 +175,12 @@ private boolean hasLeft() {
     return getOwnCluster().isListed() ? List.of(ownClusterId) : remainingClusters.listClusterIds();
   }
 
-  private boolean hasConfirmed(int clusterId) { return hasConfirmed(confirmations, clusterId); }
+  private boolean hasConfirmed(int clusterId) {
+    return hasConfirmed(confirmations, clusterId);
+  }
 
-private boolean hasConfirmed(Confirmations received, int clusterId) { return streamVoters(clusterId).filter(received::hasConfirmed).count()
+  private boolean hasConfirmed(Confirmations received, int clusterId) {
+    return streamVoters(clusterId).filter(received::hasConfirmed).count()
         >= newestConfigurations.apply(clusterId).getWeakQuorumSize();
   }
 

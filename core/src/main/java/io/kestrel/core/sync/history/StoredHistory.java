@@ -45,14 +45,19 @@ public final class StoredHistory {
   }
 
   /**
-   * Returns whether a replica that has left, and is an unknown peer, may ask for {@code ledgerSize}: the end of a retired cluster, or a recorded prefix.
-*/
-public boolean isDepartureSize(long ledgerSize) {
-return ledger.getClusters().stream().anyMatch(cluster -> ledgerSize <= cluster.getHistory().heldSize() ||
-(cluster.getStatus() == ClusterStatus.RETIRED && cluster.getRetirementPosition() + 1 == ledgerSize));
-}
+   * Returns whether a replica that has left, and is an unknown peer, may ask for {@code
+   * ledgerSize}: the end of a retired cluster, or a recorded prefix.
+   */
+  public boolean isDepartureSize(long ledgerSize) {
+    return ledger.getClusters().stream()
+        .anyMatch(
+            cluster ->
+                ledgerSize <= cluster.getHistory().heldSize()
+                    || (cluster.getStatus() == ClusterStatus.RETIRED
+                        && cluster.getRetirementPosition() + 1 == ledgerSize));
+  }
 
-public SyncResponse confirmEpoch(long epoch) {
+  public SyncResponse confirmEpoch(long epoch) {
     return isCompleteVoter.getAsBoolean() && epoch <= ledger.getConfiguration(ownClusterId).epoch()
         ? confirmLocalSize(ledger.getClusters().get(ownClusterId).getEpochStartPosition() + 1)
         : new SyncResponse.Unavailable();
