@@ -165,6 +165,11 @@
         <classifier>${accp.classifier}</classifier>
       </dependency>
       <dependency>
+        <groupId>org.xipki</groupId>
+        <artifactId>ipkcs11wrapper</artifactId>
+        <version>1.0.9</version>
+      </dependency>
+      <dependency>
         <groupId>org.bouncycastle</groupId>
         <artifactId>bcprov-jdk18on</artifactId>
         <version>1.87</version>
@@ -330,6 +335,9 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>-Xmx6g --enable-native-access=ALL-UNNAMED -XX:+EnableDynamicAgentLoading --sun-misc-unsafe-memory-access=allow</argLine>
+          <environmentVariables>
+            <SOFTHSM2_CONF>${project.build.directory}/softhsm-${surefire.forkNumber}.conf</SOFTHSM2_CONF>
+          </environmentVariables>
           <systemPropertyVariables>
             <jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database>
             <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>

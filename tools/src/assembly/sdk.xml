@@ -21,7 +21,7 @@
     <exec executable="${basedir}/../bin/find-jdk" outputproperty="jdk.home" failonerror="true"/>
     <javadoc executable="${jdk.home}/bin/javadoc" destdir="${sdk}/javadoc" access="public"
         classpathref="maven.compile.classpath" additionalparam="-quiet -Xdoclint:none" failonerror="true">
-      <packageset dir="../client/src/main/java" includes="io/kestrel/client,io/kestrel/client/admin"/>
+      <packageset dir="../client/src/main/java" includes="io/kestrel/client,io/kestrel/client/admin,io/kestrel/client/pkcs11"/>
       <packageset dir="../protocol/src/main/java"/>
     </javadoc>
     <zip basedir="${sdk}/javadoc"

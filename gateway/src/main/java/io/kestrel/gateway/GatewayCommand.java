@@ -43,7 +43,7 @@ public final class GatewayCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description =
           "The bearer token, created if absent. Default: the profile's key file with .token"
-              + " appended.")
+              + " appended; for a key in an HSM, the profile with .token appended.")
   private @Nullable Path tokenFile;
 
   @Option(
@@ -65,7 +65,7 @@ public final class GatewayCommand implements Callable<Integer> {
     try (ProfileConnection connection = connectionOptions.openConnection()) {
       BankClient bank = connection.getBank();
       Path file =
-          requireNonNullElse(tokenFile, Path.of(connection.getProfile().keyFile() + ".token"));
+          requireNonNullElse(tokenFile, connection.getProfile().getDefaultTokenFile());
       try (Gateway gateway = createGateway(AccessToken.readOrCreate(file), connection)) {
         startListening(gateway, address);
         if (tlsOptions == null && !address.getAddress().isLoopbackAddress()) {

@@ -2,6 +2,7 @@ package io.kestrel.cli.genesis;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.kestrel.command.key.KeyLocation;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.KeyFiles;
@@ -25,35 +26,35 @@ import picocli.CommandLine.Option;
         "Create a private key for a bank, an operator or an auditor, and print its public key.",
     footer = "%nExample:%n  kestrel keygen --output operator.key")
 public final class KeygenCommand implements Callable<Integer> {
-  private record Result(Path keyFile, PublicKey publicKey) {}
+  private record Result(String keyFile, PublicKey publicKey) {}
 
-  private static final class KeyFile {
+  private static final class KeyOptions {
     @Option(
         names = "--output",
-        paramLabel = "FILE",
-        description = "The key file to create, with mode 0600.")
-    @Nullable Path created;
+        paramLabel = "KEY", converter = KeyLocation.Converter.class,
+        description = "The key file to create, with mode 0600, or the PKCS#11 URI of a key to generate in an HSM.")
+    @Nullable KeyLocation created;
 
     @Option(
         names = "--show",
-        paramLabel = "FILE",
-        description = "Print the public key of an existing key file instead.")
-    @Nullable Path existing;
+        paramLabel = "KEY", converter = KeyLocation.Converter.class,
+        description = "Print the public key of an existing key file or PKCS#11 URI instead.")
+    @Nullable KeyLocation existing;
   }
 
   @ArgGroup(multiplicity = "1")
-  private KeyFile keyFile = new KeyFile();
+  private KeyOptions keyOptions = new KeyOptions();
 
   @Mixin private OutputOptions output;
 
   @Override
   public Integer call() throws IOException {
-    Path file = requireNonNullElse(keyFile.created, keyFile.existing);
-    if (keyFile.created != null) {
-      KeyFiles.writePrivateKey(file, PrivateKey.generate(new SecureRandom()));
+    KeyLocation key = requireNonNullElse(keyOptions.created, keyOptions.existing);
+    if (keyOptions.created != null) {
+      key.generateKey();
     }
-    PublicKey publicKey = Ed25519.INSTANCE.derivePublicKey(KeyFiles.readPrivateKey(file));
-    output.print(new Result(file, publicKey), publicKey.toString());
+    PublicKey publicKey = key.openSigner().getPublicKey();
+    output.print(new Result(key.toString(), publicKey), publicKey.toString());
     return ExitCode.OK;
   }
 }

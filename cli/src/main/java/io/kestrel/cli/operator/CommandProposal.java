@@ -1,5 +1,6 @@
 package io.kestrel.cli.operator;
 
+import io.kestrel.client.Signer;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.CommandSignature;
@@ -84,9 +85,9 @@ record CommandProposal(
     }
   }
 
-  CommandProposal addSignature(PrivateKey key) {
+  CommandProposal addSignature(Signer signer) {
     return new CommandProposal(
-        networkId, signedCommand.addSignature(getSigningContext(), key), addedClusterId);
+        networkId, signedCommand.addSignature(getSigningContext(), signer.getPublicKey(), signer::sign), addedClusterId);
   }
 
   /** Returns this proposal with the signatures of {@code copy} too. */

@@ -1,5 +1,7 @@
 package io.kestrel.cli.operator;
 
+import io.kestrel.client.Signer;
+import io.kestrel.command.key.KeyLocation;
 import io.kestrel.client.admin.Administrator;
 import io.kestrel.client.admin.RequiredSigners;
 import io.kestrel.command.DurationConverter;
@@ -37,9 +39,9 @@ abstract class GovernanceCommand implements Callable<Integer> {
 
   @Option(
       names = "--sign-with",
-      paramLabel = "KEY_FILE",
-      description = "A further operator's private key. The profile's key signs too.")
-  private List<Path> keyFiles = new ArrayList<>();
+      paramLabel = "KEY", converter = KeyLocation.Converter.class,
+      description = "A further operator's key file or PKCS#11 URI. The profile's key signs too.")
+  private List<KeyLocation> keys = new ArrayList<>();
 
   @Option(
       names = "--propose",
@@ -85,7 +87,7 @@ abstract class GovernanceCommand implements Callable<Integer> {
       RequiredSigners signers =
           RequiredSigners.create(session.getAdministrator().getMembership(), command);
       SignedCommand signed =
-          session.getAdministrator().signCommand(command, collectKeys(session, signers));
+          session.getAdministrator().signCommand(command, collectSigners(session, signers));
       CommandProposal proposal =
           new CommandProposal(session.getNetworkId(), signed, findAddedClusterId());
       ClusterIdCheck.checkAddition(session, proposal, /* allowsLaterId= */ proposalFile != null);
@@ -144,23 +146,20 @@ abstract class GovernanceCommand implements Callable<Integer> {
   }
 
   /** The profile's key may belong to another scope; a key that was named must not. */
-  private List<PrivateKey> collectKeys(OperatorSession session, RequiredSigners signers)
-      throws IOException {
-    List<PrivateKey> keys = new ArrayList<>();
-    Predicate<PrivateKey> maySign =
-        key -> signers.containsKey(Ed25519.INSTANCE.derivePublicKey(key));
-    if (maySign.test(session.getKey())) {
-      keys.add(session.getKey());
+  private Signer[] collectSigners(OperatorSession session, RequiredSigners required) throws IOException {
+    List<Signer> signers = new ArrayList<>();
+    if (required.containsKey(session.getSigner().getPublicKey())) {
+      signers.add(session.getSigner());
     }
-    for (Path keyFile : keyFiles) {
-      PrivateKey key = KeyFiles.readPrivateKey(keyFile);
-      if (!maySign.test(key)) {
+    for (KeyLocation key : keys) {
+      Signer signer = key.openSigner();
+      if (!required.containsKey(signer.getPublicKey())) {
         throw new InputException(
-            keyFile + " is not a key that approves this command; see 'kestrel operator list'");
+            key + " is not a key that approves this command; see 'kestrel operator list'");
       }
-      keys.add(key);
+      signers.add(signer);
     }
-    return keys;
+    return signers.toArray(Signer[]::new);
   }
 
   private void writeProposal(CommandProposal proposal, Path file, int missingCount)

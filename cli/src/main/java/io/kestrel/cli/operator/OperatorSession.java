@@ -41,7 +41,7 @@ final class OperatorSession implements AutoCloseable {
   private final String region;
   private final Path genesisFile;
   private final TimeoutOption timeout;
-  private final PrivateKey key;
+  private final Signer signer;
   private final RegionConnection connection;
   private final OperatorClient operator;
   private final Administrator administrator;
@@ -59,11 +59,11 @@ final class OperatorSession implements AutoCloseable {
     this.timeout = timeout;
     region = profile.region();
     genesisFile = profile.genesisFile();
-    key = KeyFiles.readPrivateKey(profile.keyFile());
+    signer = profile.readSigner();
     connection = profile.openConnection(ClientSettings.DEFAULT.withTimeout(timeout.getTimeout()));
     operator =
         connection
-            .openOperator(Signer.create(key))
+            .openOperator(signer)
             .withIncompleteHistoryAllowed(allowsIncompleteHistory);
     administrator = new Administrator(connection, operator);
   }
@@ -184,8 +184,8 @@ final class OperatorSession implements AutoCloseable {
     return connection.getNetworkId();
   }
 
-  PrivateKey getKey() {
-    return key;
+  Signer getSigner() {
+    return signer;
   }
 
   OperatorClient getOperator() {

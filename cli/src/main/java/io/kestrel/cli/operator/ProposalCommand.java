@@ -2,6 +2,7 @@ package io.kestrel.cli.operator;
 
 import static io.kestrel.protocol.command.Command.MAX_SEQUENCE_COUNT;
 
+import io.kestrel.command.key.KeyLocation;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.admin.Administrator;
 import io.kestrel.command.CommandFailure;
@@ -51,13 +52,13 @@ public final class ProposalCommand {
       @Option(
               names = "--key",
               required = true,
-              paramLabel = "KEY_FILE",
-              description = "An operator's private key.")
-          Path keyFile,
+              paramLabel = "KEY", converter = KeyLocation.Converter.class,
+              description = "An operator's key file or PKCS#11 URI.")
+          KeyLocation key,
       @Mixin OutputOptions output)
       throws IOException {
     CommandProposal proposal =
-        CommandProposal.read(file).addSignature(KeyFiles.readPrivateKey(keyFile));
+        CommandProposal.read(file).addSignature(key.openSigner());
     proposal.replace(file);
     output.print(proposal.summarize(), proposal.describe());
   }

@@ -1,5 +1,6 @@
 package io.kestrel.cli.recovery;
 
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.RegionConnection;
@@ -79,6 +80,9 @@ final class OldNetworkCheck {
 
   private static Optional<String> findObjection(
       String region, @Nullable Verified<Checkpoint> head, @Nullable Throwable failure) {
+    if (failure instanceof KestrelException error && error.getCode() == ErrorCode.SIGNER_FAILED) {
+      return Optional.of("cannot check whether region=%s of the old network still commits: %s".formatted(region, error.getMessage()));
+    }
     if (failure instanceof KestrelException refusal
         && ErrorCodes.isCallerError(refusal.getCode())) {
       return Optional.of(

@@ -1,5 +1,6 @@
 package io.kestrel.cli.recovery;
 
+import io.kestrel.command.key.KeyLocation;
 import io.kestrel.cli.server.ReplicaOption;
 import io.kestrel.client.Signer;
 import io.kestrel.command.CommandFailure;
@@ -80,19 +81,19 @@ public final class RecoverCommand {
       @Option(
               names = "--sign-with",
               required = true,
-              paramLabel = "KEY_FILE",
-              description = "The private key of an operator of the old network. Repeatable.")
-          List<Path> keyFiles,
+              paramLabel = "KEY", converter = KeyLocation.Converter.class,
+              description = "The key file or PKCS#11 URI of an operator of the old network. Repeatable.")
+          List<KeyLocation> keys,
       @Mixin OutputOptions output)
       throws IOException {
     Genesis genesis = GenesisFile.readUnverified(file);
     Recovery recovery = requireRecovery(file, genesis);
-    for (Path keyFile : keyFiles) {
-      PrivateKey key = KeyFiles.readPrivateKey(keyFile);
-      requireOperator(recovery, Ed25519.INSTANCE.derivePublicKey(key));
+    for (KeyLocation key : keys) {
+      Signer signer = key.openSigner();
+      requireOperator(recovery, signer.getPublicKey());
       // A further signature would change the network ID.
       if (countMissingSignatures(file, genesis) > 0) {
-        genesis = RecoverySignatures.addSignature(Ed25519.INSTANCE, genesis, key);
+        genesis = RecoverySignatures.addSignature(Ed25519.INSTANCE, genesis, signer.getPublicKey(), signer::sign);
       }
     }
     int missingCount = countMissingSignatures(file, genesis);
@@ -101,7 +102,7 @@ public final class RecoverCommand {
           recovery.previous(),
           findState(file),
           List.of(),
-          Signer.create(KeyFiles.readPrivateKey(keyFiles.getFirst())));
+          keys.getFirst().openSigner());
     }
     AtomicFiles.replaceFile(
         Files.writeString(Path.of(file + ".tmp"), GenesisFile.formatGenesis(genesis)), file);

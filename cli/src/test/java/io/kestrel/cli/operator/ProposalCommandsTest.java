@@ -213,7 +213,7 @@ class ProposalCommandsTest extends OperatorTestBase {
               () ->
                   session
                       .getAdministrator()
-                      .executeCommand(Scope.NETWORK, operations, List.of(session.getKey())))
+                      .executeCommand(Scope.NETWORK, operations, session.getSigner()))
           .matches(exception -> exception.isRejectedWith(ResultCode.TOO_FEW_SIGNATURES));
     }
 

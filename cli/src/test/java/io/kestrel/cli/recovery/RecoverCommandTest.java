@@ -3,6 +3,10 @@ package io.kestrel.cli.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.protocol.crypto.Signature;
+import io.kestrel.protocol.crypto.PublicKey;
+import org.junit.jupiter.api.parallel.ResourceLock;
+import io.kestrel.cli.SoftHsmToken;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.training.EmbeddedNetwork;
 import io.kestrel.client.Signer;
@@ -64,6 +68,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Timeout(600)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Execution(ExecutionMode.SAME_THREAD)
+@ResourceLock(SoftHsmToken.RESOURCE)
 class RecoverCommandTest {
   private static final List<String> NAMES = List.of("lagos-1", "lagos-2", "lagos-3", "lagos-4");
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -286,6 +291,7 @@ class RecoverCommandTest {
                   OldNetworkCheck.requireNoCommits(
                       GenesisFile.read(old.getGenesisFile()), null, List.of(), unknownKey))
           .hasMessageContaining("may still commit");
+      assertSignerFailurePreventsRecovery();
       NAMES.forEach(old::stopReplica);
       recoverLedger(old, second, sources);
       startReplicas(old);
@@ -316,6 +322,24 @@ class RecoverCommandTest {
             .contains("Audit passed");
       }
     }
+  }
+
+  private void assertSignerFailurePreventsRecovery() {
+    Genesis genesis = GenesisFile.read(old.getGenesisFile());
+    Signer failingSigner =
+        new Signer() {
+          @Override
+          public PublicKey getPublicKey() {
+            return genesis.getOperators().keys().getFirst();
+          }
+
+          @Override
+          public Signature sign(byte[] message) {
+            throw new IllegalStateException("the token is not present");
+          }
+        };
+    assertThatThrownBy(() -> OldNetworkCheck.requireNoCommits(genesis, null, List.of(), failingSigner))
+        .hasMessageContainingAll("cannot check", "the token is not present");
   }
 
   private void assertAdoption(EmbeddedNetwork network) throws Exception {
@@ -459,8 +483,9 @@ class RecoverCommandTest {
         "--sign-with",
         next.getFile("operator.key"));
     assertThatThrownBy(() -> GenesisFile.read(proposal)).hasMessageContaining("lacks 1 of");
-    EmbeddedNetwork.runCommand(
-        "recover", "sign", proposal, "--sign-with", next.getFile("cosigner.key"));
+    Path keyFile = next.getFile("cosigner.key");
+    String key = Files.exists(SoftHsmToken.MODULE) ? new SoftHsmToken(keyFile.getParent()).importKey(keyFile) : keyFile.toString();
+    EmbeddedNetwork.runCommand("recover", "sign", proposal, "--sign-with", key);
     Files.copy(next.getFile("recovery/genesis.toml"), next.getGenesisFile());
     assertThatThrownBy(() -> next.startReplica("lagos-1"))
         .hasMessageContaining("kestrel recover install");

@@ -1,5 +1,6 @@
 package io.kestrel.client.admin;
 
+import io.kestrel.client.Signer;
 import io.kestrel.client.AgreedMembership;
 import io.kestrel.client.CommandReceipt;
 import io.kestrel.client.EntryReceipt;
@@ -111,13 +112,30 @@ public final class Administrator {
   }
 
   public SignedCommand signCommand(Command command, List<PrivateKey> keys) {
+    return signCommand(command, createSigners(keys));
+  }
+
+  public SignedCommand signCommand(Command command, Signer... signers) {
     SigningContext signing = new SigningContext(Ed25519.INSTANCE, connection.getNetworkId());
-    return SignedCommand.createSigned(signing, command, keys);
+    SignedCommand signed = SignedCommand.createUnsigned(command);
+    for (Signer signer : signers) {
+      signed = signed.addSignature(signing, signer.getPublicKey(), signer::sign);
+    }
+    return signed;
+  }
+
+  private static Signer[] createSigners(List<PrivateKey> keys) {
+    return keys.stream().map(Signer::create).toArray(Signer[]::new);
   }
 
   /** Creates, signs and submits a command. The receipt holds its result. */
   public CommandReceipt executeCommand(
       Scope scope, List<Operation> operations, List<PrivateKey> keys) {
+    return executeCommand(scope, operations, createSigners(keys));
+  }
+
+  /** Does the same with keys that may be in an HSM. */
+  public CommandReceipt executeCommand(Scope scope, List<Operation> operations, Signer... signers) {
     for (Operation operation : operations) {
       if (operation instanceof WithdrawCommand withdrawal) {
         checkWithdrawal(scope, withdrawal, 0);
@@ -125,7 +143,7 @@ public final class Administrator {
     }
     Command command = createCommand(scope, operations);
     checkNewCommand(command);
-    return submitCommand(signCommand(command, keys));
+    return submitCommand(signCommand(command, signers));
   }
 
   /**

@@ -2,6 +2,9 @@ package io.kestrel.command.profile;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.client.pkcs11.Pkcs11Uri;
+import io.kestrel.command.key.FileKey;
+import io.kestrel.command.key.KeyLocation;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.RegionConnection;
 import io.kestrel.client.Signer;
@@ -25,9 +28,10 @@ import org.jspecify.annotations.Nullable;
  *     otherwise go backward
  */
 public record ClientProfile(
+    Path file,
     Path genesisFile,
     String region,
-    Path keyFile,
+    KeyLocation key,
     @Nullable Integer bankId,
     int keyId,
     List<String> seedAddresses,
@@ -47,9 +51,9 @@ public record ClientProfile(
     TomlValue bankId = root.getChild("bank_id");
     TomlValue stateFile = root.getChild("state_file");
     return new ClientProfile(
-        root.getChild("genesis").getPath(directory),
+        file, root.getChild("genesis").getPath(directory),
         root.getChild("region").getString(),
-        root.getChild("key_file").getPath(directory),
+        parseKey(root.getChild("key_file"), directory),
         bankId.isMissing() ? null : bankId.getInt(0, Integer.MAX_VALUE),
         root.getChild("key_id").getInt(0, Integer.MAX_VALUE, 0),
         root.getChild("seed_addresses")
@@ -62,18 +66,35 @@ public record ClientProfile(
         stateFile.isMissing() ? Path.of(file + ".state") : stateFile.getPath(directory));
   }
 
+  private static KeyLocation parseKey(TomlValue value, Path directory) {
+    if (!Pkcs11Uri.hasScheme(value.getString())) {
+      return new FileKey(value.getPath(directory));
+    }
+    try {
+      return KeyLocation.parse(value.getString(), directory);
+    } catch (IllegalArgumentException exception) {
+      // The errors of TomlValue quote the value, which may contain a PIN.
+      throw new InputException("key_file: " + exception.getMessage(), exception);
+    }
+  }
+
   public ClientProfile withRegion(String regionName) {
     return new ClientProfile(
-        genesisFile, regionName, keyFile, bankId, keyId, seedAddresses, stateFile);
+        file, genesisFile, regionName, key, bankId, keyId, seedAddresses, stateFile);
   }
 
   public ClientProfile withMoreSeeds(List<String> addresses) {
     List<String> seeds = Stream.concat(seedAddresses.stream(), addresses.stream()).toList();
-    return new ClientProfile(genesisFile, region, keyFile, bankId, keyId, seeds, stateFile);
+    return new ClientProfile(file, genesisFile, region, key, bankId, keyId, seeds, stateFile);
   }
 
   public Signer readSigner() throws IOException {
-    return Signer.create(KeyFiles.readPrivateKey(keyFile));
+    return key.openSigner();
+  }
+
+  /** Returns the default file of the gateway's bearer token. */
+  public Path getDefaultTokenFile() {
+    return Path.of((key instanceof FileKey(Path keyFile) ? keyFile : file) + ".token");
   }
 
   /** Opens a connection to the profile's region, which the caller must close. */

@@ -1,5 +1,8 @@
 package io.kestrel.protocol.command;
 
+import io.kestrel.protocol.crypto.SignatureScheme;
+import io.kestrel.protocol.crypto.Signature;
+import java.util.function.Function;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
@@ -61,9 +64,13 @@ public record SignedCommand(Command command, List<CommandSignature> signatures)
   }
 
   public SignedCommand addSignature(SigningContext signing, PrivateKey key) {
-    PublicKey publicKey = signing.scheme().derivePublicKey(key);
-    return addSignature(
-        new CommandSignature(publicKey, signing.sign(key, Domain.COMMAND, command)));
+    SignatureScheme scheme = signing.scheme();
+    return addSignature(signing, scheme.derivePublicKey(key), message -> scheme.sign(key, message));
+  }
+
+  /** Returns a copy signed by {@code signer}, which signs with the private key of {@code key}. */
+  public SignedCommand addSignature(SigningContext signing, PublicKey key, Function<byte[], Signature> signer) {
+    return addSignature(new CommandSignature(key, signer.apply(signing.getSignedBytes(Domain.COMMAND, command))));
   }
 
   /** Returns a copy with {@code signature}, which replaces any earlier one by the same key. */

@@ -2,6 +2,8 @@ package io.kestrel.protocol.genesis;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.protocol.crypto.Signature;
+import java.util.function.Function;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.PrivateKey;
@@ -23,15 +25,19 @@ public final class RecoverySignatures {
    */
   public static Genesis addSignature(
       SignatureScheme scheme, Genesis genesis, PrivateKey privateKey) {
+    return addSignature(scheme, genesis, scheme.derivePublicKey(privateKey), message -> scheme.sign(privateKey, message));
+  }
+
+  /** Does the same with {@code signer}, which signs with the private key of {@code key}. */
+  public static Genesis addSignature(
+      SignatureScheme scheme, Genesis genesis, PublicKey key, Function<byte[], Signature> signer) {
     Recovery recovery = requireNonNull(genesis.findRecovery());
-    PublicKey key = scheme.derivePublicKey(privateKey);
     List<Recovery.OperatorSignature> signatures = new ArrayList<>(recovery.signatures());
     signatures.removeIf(signature -> signature.key().equals(key));
     signatures.add(
         new Recovery.OperatorSignature(
             key,
-            createContext(scheme, recovery)
-                .sign(privateKey, Domain.RECOVERY, removeSignatures(genesis, recovery))));
+            signer.apply(createContext(scheme, recovery).getSignedBytes(Domain.RECOVERY, removeSignatures(genesis, recovery)))));
     signatures.sort(
         Comparator.comparingInt(signature -> recovery.operators().keys().indexOf(signature.key())));
     return genesis.withRecovery(recovery.withSignatures(signatures));
