@@ -2,8 +2,8 @@ package io.kestrel.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.kestrel.client.pkcs11.HsmException;
 import io.kestrel.client.KestrelException;
+import io.kestrel.client.pkcs11.HsmException;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.ledger.UnsupportedRulesException;
@@ -59,7 +59,11 @@ final class ErrorReporter implements IParameterExceptionHandler, IExecutionExcep
       case UnsupportedRulesException e -> printError(output, e.getMessage(), ExitCode.SOFTWARE);
       case KestrelException e -> printError(output, e.getMessage(), ExitCode.SOFTWARE);
       case ArchiveUnavailableException e -> printError(output, e.getMessage(), ExitCode.SOFTWARE);
-      case HsmException e -> printError(output, e.getMessage(), e.isConfigurationError() ? ExitCode.USAGE : ExitCode.SOFTWARE);
+      case HsmException e ->
+          printError(
+              output,
+              e.getMessage(),
+              e.isConfigurationError() ? ExitCode.USAGE : ExitCode.SOFTWARE);
       case RunFailure e -> printError(output, e.getMessage(), ExitCode.SOFTWARE);
       case UncheckedIOException e when e.getCause() instanceof FileSystemException cause ->
           report(cause, output);

@@ -57,7 +57,9 @@ class HsmTest {
       IntStream.rangeClosed(1, 100)
           .parallel()
           .mapToObj(index -> new byte[index * 1000])
-          .forEach(message -> assertThat(signer.sign(message)).isEqualTo(Ed25519.INSTANCE.sign(key, message)));
+          .forEach(
+              message ->
+                  assertThat(signer.sign(message)).isEqualTo(Ed25519.INSTANCE.sign(key, message)));
     }
   }
 
@@ -72,7 +74,12 @@ class HsmTest {
     assertFailure(2, "cannot load module-path", "keygen", "--show", uri.replace(".so&", ".x&"));
     String uriWithoutPin = uri.substring(0, uri.indexOf("&pin-source"));
     assertFailure(2, "add pin-source", "keygen", "--show", uriWithoutPin);
-    assertFailure(2, "no existing file", "keygen", "--show", uriWithoutPin + "&pin-source=" + SoftHsmToken.PIN);
+    assertFailure(
+        2,
+        "no existing file",
+        "keygen",
+        "--show",
+        uriWithoutPin + "&pin-source=" + SoftHsmToken.PIN);
     String uriWithPin = uriWithoutPin + "&pin-value=" + SoftHsmToken.PIN;
     assertFailure(2, "exposes the PIN", "keygen", "--show", uriWithPin);
     assertFailure(2, "exposes the PIN", "recover", "sign", "file", "--sign-with", uriWithPin);
@@ -93,17 +100,29 @@ class HsmTest {
       String operatorUri = token.importKey(network.getFile("cosigner.key"));
       Path operatorProfile = writeProfile("cosigner", operatorUri, "state_file = 'operator.state'");
       Path proposal = network.getFile("proposal.toml");
-      runCommand(network.addProfile("auditor", "add", network.createKey("first"), "--propose", proposal));
+      runCommand(
+          network.addProfile("auditor", "add", network.createKey("first"), "--propose", proposal));
       runCommand("proposal", "sign", proposal, "--key", operatorUri);
       assertThat(runCommand("proposal", "submit", proposal, "--profile", operatorProfile))
           .startsWith("Recorded at position");
-      assertThat(runCommand(network.addProfile("auditor", "add", network.createKey("second"), "--sign-with", operatorUri)))
+      assertThat(
+              runCommand(
+                  network.addProfile(
+                      "auditor", "add", network.createKey("second"), "--sign-with", operatorUri)))
           .startsWith("Recorded at position");
 
       Path cosigner = admitBank(network);
       Path submitter = network.admitBank(8, "other", "lagos", "--account=3", "--credit-limit=100");
       Path group = network.getFile("swap.group");
-      runCommand("group", "create", group, "--leg=1,3,5,EUR", "--leg=3,2,4,EUR", "--expires-in=10m", "--profile", submitter);
+      runCommand(
+          "group",
+          "create",
+          group,
+          "--leg=1,3,5,EUR",
+          "--leg=3,2,4,EUR",
+          "--expires-in=10m",
+          "--profile",
+          submitter);
       runCommand("group", "sign", group, "--profile", cosigner);
       runCommand("group", "submit", group, "--profile", submitter);
       assertThat(runCommand("account", "balance", 1, "--profile", cosigner)).contains("-5.00 EUR");
@@ -127,7 +146,9 @@ class HsmTest {
               }
             };
         List<CompletableFuture<Void>> senders =
-            Stream.generate(() -> CompletableFuture.runAsync(sender, Thread::startVirtualThread)).limit(4).toList();
+            Stream.generate(() -> CompletableFuture.runAsync(sender, Thread::startVirtualThread))
+                .limit(4)
+                .toList();
         try {
           interruptToken(gateway, replies);
         } finally {
@@ -138,8 +159,11 @@ class HsmTest {
 
       assertThat(replies).extracting(Reply::status).containsOnly(200, 503);
       long settledCount = replies.stream().filter(reply -> reply.status() == 200).count();
-      assertThat(runCommand("account", "balance", 1, "--profile", profile)).contains("-" + settledCount + ".00 EUR");
-      assertThat(directory.resolve("bank.toml.log")).content().doesNotContain(SoftHsmToken.PIN, WRONG_PIN);
+      assertThat(runCommand("account", "balance", 1, "--profile", profile))
+          .contains("-" + settledCount + ".00 EUR");
+      assertThat(directory.resolve("bank.toml.log"))
+          .content()
+          .doesNotContain(SoftHsmToken.PIN, WRONG_PIN);
     }
   }
 
@@ -161,8 +185,10 @@ class HsmTest {
     replies.add(waitForReply(gateway, refusedId, "\"saved\""));
   }
 
-  private static Reply waitForReply(GatewayProcess gateway, UUID id, String expectedText) throws InterruptedException {
-    Polling.waitUntil(() -> postTransfer(gateway, id).text().contains(expectedText), Duration.ofMinutes(1));
+  private static Reply waitForReply(GatewayProcess gateway, UUID id, String expectedText)
+      throws InterruptedException {
+    Polling.waitUntil(
+        () -> postTransfer(gateway, id).text().contains(expectedText), Duration.ofMinutes(1));
     Reply reply = postTransfer(gateway, id);
     assertThat(reply.text()).contains(expectedText);
     return reply;
@@ -182,18 +208,34 @@ class HsmTest {
 
   private Path admitBank(EmbeddedNetwork network) throws IOException {
     String uri = token.formatUri("bank");
-    network.runApprovedCommand("bank", "admit", 7, "--name=bank", "--home=lagos", "--key", runCommand("keygen", "--output", uri));
-    network.runApprovedCommand("bank", "open-account", 7, "--currency=EUR", "--account=1", "--count=2", "--credit-limit=10000000");
+    network.runApprovedCommand(
+        "bank",
+        "admit",
+        7,
+        "--name=bank",
+        "--home=lagos",
+        "--key",
+        runCommand("keygen", "--output", uri));
+    network.runApprovedCommand(
+        "bank",
+        "open-account",
+        7,
+        "--currency=EUR",
+        "--account=1",
+        "--count=2",
+        "--credit-limit=10000000");
     return writeProfile("bank", uri, "bank_id = 7");
   }
 
   private Path writeProfile(String name, String uri, String furtherLine) throws IOException {
     return Files.writeString(
         directory.resolve(name + ".toml"),
-        "genesis = 'genesis.toml'\nregion = 'lagos'\nkey_file = '%s'\n%s".formatted(uri, furtherLine));
+        "genesis = 'genesis.toml'\nregion = 'lagos'\nkey_file = '%s'\n%s"
+            .formatted(uri, furtherLine));
   }
 
-  private static void assertFailure(int expectedExitCode, String expectedText, Object... arguments) {
+  private static void assertFailure(
+      int expectedExitCode, String expectedText, Object... arguments) {
     CommandResult result = CommandResult.runCommand(arguments);
     assertThat(result.output() + result.errorOutput())
         .contains(expectedText)

@@ -71,10 +71,10 @@ class OutageTest {
     assertThat(postTransfer(gateway, NEW_ID).status()).isEqualTo(503);
     assertThat(gateway.sendGet("/metrics").text())
         .contains(
-            "kestrel_gateway_ready 0\n",
-            "{outcome=\"settled\"} 2\n",
-            "{outcome=\"refused\"} 1\n",
-            "{status=\"503\"} 1\n",
+            "kestrel_gateway_ready 0.0\n",
+            "{outcome=\"settled\"} 2.0\n",
+            "{outcome=\"refused\"} 1.0\n",
+            "{status=\"503\"} 1.0\n",
             "submission_seconds_count 3\n");
     for (String path :
         List.of(

@@ -13,7 +13,7 @@ public final class ErrorCodes {
    */
   public static boolean isCallerError(ErrorCode code) {
     return code != ErrorCode.EXPIRED
- && code != ErrorCode.SIGNER_FAILED
+        && code != ErrorCode.SIGNER_FAILED
         && Failures.isPermanent(Failure.newBuilder().setCode(code).build());
   }
 }

@@ -64,8 +64,7 @@ public final class GatewayCommand implements Callable<Integer> {
     InetSocketAddress address = new InetSocketAddress(hostPort.host(), hostPort.port());
     try (ProfileConnection connection = connectionOptions.openConnection()) {
       BankClient bank = connection.getBank();
-      Path file =
-          requireNonNullElse(tokenFile, connection.getProfile().getDefaultTokenFile());
+      Path file = requireNonNullElse(tokenFile, connection.getProfile().getDefaultTokenFile());
       try (Gateway gateway = createGateway(AccessToken.readOrCreate(file), connection)) {
         startListening(gateway, address);
         if (tlsOptions == null && !address.getAddress().isLoopbackAddress()) {

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kestrel.client.Outcome;
 import io.kestrel.protocol.runtime.LatencyHistogram;
-import io.kestrel.support.PrometheusText;
+import io.kestrel.support.MetricsPage;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -55,24 +55,24 @@ final class GatewayMetrics {
   }
 
   synchronized Response createResponse(boolean isReady) {
-    PrometheusText text = new PrometheusText();
-    text.addFlag("kestrel_gateway_ready", "Whether the bank's region takes transfers.", isReady);
-    text.add(
+    MetricsPage page = new MetricsPage();
+    page.addFlag("kestrel_gateway_ready", "Whether the bank's region takes transfers.", isReady);
+    page.addValues(
         "kestrel_gateway_responses_total",
         "Responses to calls under /v1/.",
         "status",
         responseCounts);
-    text.add(
+    page.addValues(
         "kestrel_gateway_transfers_total",
         "Outcomes of submitted transfers.",
         "outcome",
         outcomeCounts);
-    text.add(
+    page.addValue(
         "kestrel_gateway_open_transfers", "Transfers that await an outcome.", openTransferCount);
-    text.addHistogram(
+    page.addHistogram(
         "kestrel_gateway_submission_seconds",
         "Time from a call's submission to its last outcome.",
         submissionDurations.getTotals());
-    return new Response(HTTP_OK, PrometheusText.CONTENT_TYPE, text.toString().getBytes(UTF_8));
+    return new Response(HTTP_OK, MetricsPage.CONTENT_TYPE, page.formatText().getBytes(UTF_8));
   }
 }

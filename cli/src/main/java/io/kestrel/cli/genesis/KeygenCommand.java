@@ -2,15 +2,10 @@ package io.kestrel.cli.genesis;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.kestrel.command.key.KeyLocation;
 import io.kestrel.command.OutputOptions;
-import io.kestrel.protocol.crypto.Ed25519;
-import io.kestrel.protocol.crypto.KeyFiles;
-import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.command.key.KeyLocation;
 import io.kestrel.protocol.crypto.PublicKey;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -31,13 +26,17 @@ public final class KeygenCommand implements Callable<Integer> {
   private static final class KeyOptions {
     @Option(
         names = "--output",
-        paramLabel = "KEY", converter = KeyLocation.Converter.class,
-        description = "The key file to create, with mode 0600, or the PKCS#11 URI of a key to generate in an HSM.")
+        paramLabel = "KEY",
+        converter = KeyLocation.Converter.class,
+        description =
+            "The key file to create, with mode 0600, or the PKCS#11 URI of a key to generate in an"
+                + " HSM.")
     @Nullable KeyLocation created;
 
     @Option(
         names = "--show",
-        paramLabel = "KEY", converter = KeyLocation.Converter.class,
+        paramLabel = "KEY",
+        converter = KeyLocation.Converter.class,
         description = "Print the public key of an existing key file or PKCS#11 URI instead.")
     @Nullable KeyLocation existing;
   }

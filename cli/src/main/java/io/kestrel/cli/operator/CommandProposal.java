@@ -9,7 +9,6 @@ import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.Hash;
-import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.file.AtomicFiles;
@@ -87,7 +86,9 @@ record CommandProposal(
 
   CommandProposal addSignature(Signer signer) {
     return new CommandProposal(
-        networkId, signedCommand.addSignature(getSigningContext(), signer.getPublicKey(), signer::sign), addedClusterId);
+        networkId,
+        signedCommand.addSignature(getSigningContext(), signer.getPublicKey(), signer::sign),
+        addedClusterId);
   }
 
   /** Returns this proposal with the signatures of {@code copy} too. */

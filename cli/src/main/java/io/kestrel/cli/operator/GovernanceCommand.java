@@ -1,17 +1,14 @@
 package io.kestrel.cli.operator;
 
 import io.kestrel.client.Signer;
-import io.kestrel.command.key.KeyLocation;
 import io.kestrel.client.admin.Administrator;
 import io.kestrel.client.admin.RequiredSigners;
 import io.kestrel.command.DurationConverter;
+import io.kestrel.command.key.KeyLocation;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
-import io.kestrel.protocol.crypto.Ed25519;
-import io.kestrel.protocol.crypto.KeyFiles;
-import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.support.InputException;
 import java.io.IOException;
@@ -22,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
@@ -39,7 +35,8 @@ abstract class GovernanceCommand implements Callable<Integer> {
 
   @Option(
       names = "--sign-with",
-      paramLabel = "KEY", converter = KeyLocation.Converter.class,
+      paramLabel = "KEY",
+      converter = KeyLocation.Converter.class,
       description = "A further operator's key file or PKCS#11 URI. The profile's key signs too.")
   private List<KeyLocation> keys = new ArrayList<>();
 
@@ -146,7 +143,8 @@ abstract class GovernanceCommand implements Callable<Integer> {
   }
 
   /** The profile's key may belong to another scope; a key that was named must not. */
-  private Signer[] collectSigners(OperatorSession session, RequiredSigners required) throws IOException {
+  private Signer[] collectSigners(OperatorSession session, RequiredSigners required)
+      throws IOException {
     List<Signer> signers = new ArrayList<>();
     if (required.containsKey(session.getSigner().getPublicKey())) {
       signers.add(session.getSigner());

@@ -19,8 +19,6 @@ import io.kestrel.protocol.api.Membership;
 import io.kestrel.protocol.api.RegistryPage;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.Hash;
-import io.kestrel.protocol.crypto.KeyFiles;
-import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.server.config.MemberFile;
@@ -62,9 +60,7 @@ final class OperatorSession implements AutoCloseable {
     signer = profile.readSigner();
     connection = profile.openConnection(ClientSettings.DEFAULT.withTimeout(timeout.getTimeout()));
     operator =
-        connection
-            .openOperator(signer)
-            .withIncompleteHistoryAllowed(allowsIncompleteHistory);
+        connection.openOperator(signer).withIncompleteHistoryAllowed(allowsIncompleteHistory);
     administrator = new Administrator(connection, operator);
   }
 

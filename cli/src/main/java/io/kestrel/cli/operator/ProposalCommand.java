@@ -2,17 +2,16 @@ package io.kestrel.cli.operator;
 
 import static io.kestrel.protocol.command.Command.MAX_SEQUENCE_COUNT;
 
-import io.kestrel.command.key.KeyLocation;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.admin.Administrator;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
+import io.kestrel.command.key.KeyLocation;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.command.WithdrawCommand;
 import io.kestrel.protocol.crypto.Hash;
-import io.kestrel.protocol.crypto.KeyFiles;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.support.InputException;
@@ -52,13 +51,13 @@ public final class ProposalCommand {
       @Option(
               names = "--key",
               required = true,
-              paramLabel = "KEY", converter = KeyLocation.Converter.class,
+              paramLabel = "KEY",
+              converter = KeyLocation.Converter.class,
               description = "An operator's key file or PKCS#11 URI.")
           KeyLocation key,
       @Mixin OutputOptions output)
       throws IOException {
-    CommandProposal proposal =
-        CommandProposal.read(file).addSignature(key.openSigner());
+    CommandProposal proposal = CommandProposal.read(file).addSignature(key.openSigner());
     proposal.replace(file);
     output.print(proposal.summarize(), proposal.describe());
   }

@@ -1,6 +1,5 @@
 package io.kestrel.cli.recovery;
 
-import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.RegionConnection;
@@ -11,6 +10,7 @@ import io.kestrel.command.ErrorCodes;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.ClusterStatus;
 import io.kestrel.ledger.LedgerSnapshot;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.receipt.Checkpoint;
@@ -81,7 +81,9 @@ final class OldNetworkCheck {
   private static Optional<String> findObjection(
       String region, @Nullable Verified<Checkpoint> head, @Nullable Throwable failure) {
     if (failure instanceof KestrelException error && error.getCode() == ErrorCode.SIGNER_FAILED) {
-      return Optional.of("cannot check whether region=%s of the old network still commits: %s".formatted(region, error.getMessage()));
+      return Optional.of(
+          "cannot check whether region=%s of the old network still commits: %s"
+              .formatted(region, error.getMessage()));
     }
     if (failure instanceof KestrelException refusal
         && ErrorCodes.isCallerError(refusal.getCode())) {

@@ -1,12 +1,12 @@
 package io.kestrel.cli.recovery;
 
-import io.kestrel.command.key.KeyLocation;
 import io.kestrel.cli.server.ReplicaOption;
 import io.kestrel.client.Signer;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.GenesisOption;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.ProgressBar;
+import io.kestrel.command.key.KeyLocation;
 import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.ledger.Ledger;
@@ -14,8 +14,6 @@ import io.kestrel.ledger.LedgerSnapshot;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.Hash;
-import io.kestrel.protocol.crypto.KeyFiles;
-import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.file.AtomicFiles;
 import io.kestrel.protocol.genesis.Genesis;
@@ -81,8 +79,10 @@ public final class RecoverCommand {
       @Option(
               names = "--sign-with",
               required = true,
-              paramLabel = "KEY", converter = KeyLocation.Converter.class,
-              description = "The key file or PKCS#11 URI of an operator of the old network. Repeatable.")
+              paramLabel = "KEY",
+              converter = KeyLocation.Converter.class,
+              description =
+                  "The key file or PKCS#11 URI of an operator of the old network. Repeatable.")
           List<KeyLocation> keys,
       @Mixin OutputOptions output)
       throws IOException {
@@ -93,16 +93,15 @@ public final class RecoverCommand {
       requireOperator(recovery, signer.getPublicKey());
       // A further signature would change the network ID.
       if (countMissingSignatures(file, genesis) > 0) {
-        genesis = RecoverySignatures.addSignature(Ed25519.INSTANCE, genesis, signer.getPublicKey(), signer::sign);
+        genesis =
+            RecoverySignatures.addSignature(
+                Ed25519.INSTANCE, genesis, signer.getPublicKey(), signer::sign);
       }
     }
     int missingCount = countMissingSignatures(file, genesis);
     if (missingCount == 0) {
       OldNetworkCheck.requireNoCommits(
-          recovery.previous(),
-          findState(file),
-          List.of(),
-          keys.getFirst().openSigner());
+          recovery.previous(), findState(file), List.of(), keys.getFirst().openSigner());
     }
     AtomicFiles.replaceFile(
         Files.writeString(Path.of(file + ".tmp"), GenesisFile.formatGenesis(genesis)), file);

@@ -71,7 +71,7 @@ class HealthReportingTest extends OperatorTestBase {
 
     waitUntil(() -> fetchPage("/readyz").statusCode() == 503);
     assertThat(fetchPage("/livez").statusCode()).isEqualTo(200);
-    assertThat(fetchPage("/metrics").body()).contains("\nkestrel_ready 0\n");
+    assertThat(fetchPage("/metrics").body()).contains("\nkestrel_ready 0.0\n");
     assertFailure(1, "2 of 4 voters answer", network.addProfile("status", "--region=lagos"));
 
     network.startReplica("lagos-1");
@@ -95,7 +95,10 @@ class HealthReportingTest extends OperatorTestBase {
   }
 
   @Test
-  void exportsEveryMetricThatDocsAlertsAndDashboardName() throws IOException {
+  void exportsEveryMetricThatDocsAlertsAndDashboardName() throws IOException, InterruptedException {
+    // A metric without samples is omitted.
+    network.stopReplica("lagos-2");
+    waitUntil(() -> fetchPage("/metrics").body().contains("\",voter=\"lagos-2\"}"));
     String metrics = fetchPage("/metrics").body();
 
     for (String file :

@@ -406,7 +406,7 @@ class RegionCommandsTest extends OperatorTestBase {
                 .output()
                 .lines()
                 .anyMatch(line -> line.matches("nairobi +" + holder + " .* nairobi-3\\b.*")));
-    assertThat(fetchPage(holder, "/metrics").body()).contains("\nkestrel_equivocators 1\n");
+    assertThat(fetchPage(holder, "/metrics").body()).contains("\nkestrel_equivocators 1.0\n");
     assertThat(runCommand(export)).containsOnlyOnce("signed two");
     Path file = directory.resolve("nairobi-3-1.evidence");
     Object[] verify = {"evidence", "verify", file, "--genesis", network.getGenesisFile()};

@@ -179,7 +179,9 @@ class WithdrawalAfterUpgradeTest {
             ClientProfile.read(network.getFile("operator.toml")), new TimeoutOption())) {
       Administrator administrator = session.getAdministrator();
       List<PrivateKey> keys =
-          List.of(KeyFiles.readPrivateKey(network.getFile("operator.key")), KeyFiles.readPrivateKey(network.getFile("cosigner.key")));
+          List.of(
+              KeyFiles.readPrivateKey(network.getFile("operator.key")),
+              KeyFiles.readPrivateKey(network.getFile("cosigner.key")));
       for (int index = 0; index < commandCount; index++) {
         PublicKey key = PublicKey.parseHex(network.createKey("auditor-" + index));
         Command command =

@@ -3,11 +3,8 @@ package io.kestrel.cli.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kestrel.protocol.crypto.Signature;
-import io.kestrel.protocol.crypto.PublicKey;
-import org.junit.jupiter.api.parallel.ResourceLock;
-import io.kestrel.cli.SoftHsmToken;
 import io.kestrel.cli.CommandResult;
+import io.kestrel.cli.SoftHsmToken;
 import io.kestrel.cli.training.EmbeddedNetwork;
 import io.kestrel.client.Signer;
 import io.kestrel.core.chain.LogRecord;
@@ -21,6 +18,8 @@ import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.KeyFiles;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.Recovery;
@@ -60,6 +59,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
 
 /**
  * One region's disks are saved three times: {@code early} after one payment, {@code late} after a
@@ -338,7 +338,8 @@ class RecoverCommandTest {
             throw new IllegalStateException("the token is not present");
           }
         };
-    assertThatThrownBy(() -> OldNetworkCheck.requireNoCommits(genesis, null, List.of(), failingSigner))
+    assertThatThrownBy(
+            () -> OldNetworkCheck.requireNoCommits(genesis, null, List.of(), failingSigner))
         .hasMessageContainingAll("cannot check", "the token is not present");
   }
 
@@ -484,7 +485,10 @@ class RecoverCommandTest {
         next.getFile("operator.key"));
     assertThatThrownBy(() -> GenesisFile.read(proposal)).hasMessageContaining("lacks 1 of");
     Path keyFile = next.getFile("cosigner.key");
-    String key = Files.exists(SoftHsmToken.MODULE) ? new SoftHsmToken(keyFile.getParent()).importKey(keyFile) : keyFile.toString();
+    String key =
+        Files.exists(SoftHsmToken.MODULE)
+            ? new SoftHsmToken(keyFile.getParent()).importKey(keyFile)
+            : keyFile.toString();
     EmbeddedNetwork.runCommand("recover", "sign", proposal, "--sign-with", key);
     Files.copy(next.getFile("recovery/genesis.toml"), next.getGenesisFile());
     assertThatThrownBy(() -> next.startReplica("lagos-1"))

@@ -1,12 +1,12 @@
 package io.kestrel.client.admin;
 
-import io.kestrel.client.Signer;
 import io.kestrel.client.AgreedMembership;
 import io.kestrel.client.CommandReceipt;
 import io.kestrel.client.EntryReceipt;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OperatorClient;
 import io.kestrel.client.RegionConnection;
+import io.kestrel.client.Signer;
 import io.kestrel.client.Verified;
 import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.Membership;

@@ -41,17 +41,21 @@ final class KeySession {
   }
 
   PublicKey readPublicKey() throws PKCS11Exception {
-    return callWithRecovery(() -> {
-      Handles current = ensureHandles();
-      return KeyObjects.readPublicKey(current.session(), uri, current.privateKeyHandle());
-    });
+    return callWithRecovery(
+        () -> {
+          Handles current = ensureHandles();
+          return KeyObjects.readPublicKey(current.session(), uri, current.privateKeyHandle());
+        });
   }
 
   byte[] signMessage(byte[] message) throws PKCS11Exception {
-    return callWithRecovery(() -> {
-      Handles current = ensureHandles();
-      return current.session().signSingle(new Mechanism(CKM_EDDSA), current.privateKeyHandle(), message);
-    });
+    return callWithRecovery(
+        () -> {
+          Handles current = ensureHandles();
+          return current
+              .session()
+              .signSingle(new Mechanism(CKM_EDDSA), current.privateKeyHandle(), message);
+        });
   }
 
   /** Tries the open session, then a new session, then a reinitialized library. */

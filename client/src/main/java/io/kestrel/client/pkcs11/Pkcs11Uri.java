@@ -39,7 +39,8 @@ public final class Pkcs11Uri {
       throw createError("has another type than the expected type=private");
     }
     String pinSource = findText("pin-source");
-    pinFile = pinSource == null ? null : baseDirectory.resolve(pinSource.replaceFirst("^file:", ""));
+    pinFile =
+        pinSource == null ? null : baseDirectory.resolve(pinSource.replaceFirst("^file:", ""));
   }
 
   /** Returns whether {@code text} starts with {@code pkcs11:}. */

@@ -5,7 +5,6 @@ import static io.kestrel.client.pkcs11.HsmException.createTokenError;
 import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKR_CRYPTOKI_ALREADY_INITIALIZED;
 import static org.xipki.pkcs11.wrapper.PKCS11Constants.CKU_USER;
 
-import org.xipki.pkcs11.wrapper.StaticLogger;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import org.xipki.pkcs11.wrapper.PKCS11Exception;
 import org.xipki.pkcs11.wrapper.PKCS11Module;
 import org.xipki.pkcs11.wrapper.Session;
 import org.xipki.pkcs11.wrapper.Slot;
+import org.xipki.pkcs11.wrapper.StaticLogger;
 import org.xipki.pkcs11.wrapper.Token;
 import org.xipki.pkcs11.wrapper.TokenInfo;
 
@@ -140,7 +140,10 @@ final class TokenLibrary {
       ownsInitialization = true;
     } catch (PKCS11Exception exception) {
       if (exception.getErrorCode() != CKR_CRYPTOKI_ALREADY_INITIALIZED) {
-        throw createTokenError(uri, "C_Initialize failed with %s: the token is not present, or its library is misconfigured".formatted(exception.getErrorName()));
+        throw createTokenError(
+            uri,
+            "C_Initialize failed with %s: the token is not present, or its library is misconfigured"
+                .formatted(exception.getErrorName()));
       }
     }
     isInitialized = true;

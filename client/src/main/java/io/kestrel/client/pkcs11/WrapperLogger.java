@@ -13,13 +13,19 @@ final class WrapperLogger implements Logger {
   }
 
   @Override
-  public void error(String format, Object... arguments) { logMessage(Level.ERROR, format, arguments); }
+  public void error(String format, Object... arguments) {
+    logMessage(Level.ERROR, format, arguments);
+  }
 
   @Override
-  public void warn(String format, Object... arguments) { logMessage(Level.WARNING, format, arguments); }
+  public void warn(String format, Object... arguments) {
+    logMessage(Level.WARNING, format, arguments);
+  }
 
   @Override
-  public void info(String format, Object... arguments) { logMessage(Level.DEBUG, format, arguments); }
+  public void info(String format, Object... arguments) {
+    logMessage(Level.DEBUG, format, arguments);
+  }
 
   /** Discards the message: this level traces the arguments of calls, including logins. */
   @Override
@@ -29,14 +35,22 @@ final class WrapperLogger implements Logger {
   public void trace(String format, Object... arguments) {}
 
   @Override
-  public boolean isWarnEnabled() { return LOGGER.isLoggable(Level.WARNING); }
+  public boolean isWarnEnabled() {
+    return LOGGER.isLoggable(Level.WARNING);
+  }
 
   @Override
-  public boolean isInfoEnabled() { return LOGGER.isLoggable(Level.DEBUG); }
+  public boolean isInfoEnabled() {
+    return LOGGER.isLoggable(Level.DEBUG);
+  }
 
   @Override
-  public boolean isDebugEnabled() { return false; }
+  public boolean isDebugEnabled() {
+    return false;
+  }
 
   @Override
-  public boolean isTraceEnabled() { return false; }
+  public boolean isTraceEnabled() {
+    return false;
+  }
 }

@@ -29,14 +29,20 @@ class PinGuardTest {
 
   @Test
   void submitsNeitherAFinalAttemptNorAnEmptyPin() {
-    assertThatThrownBy(() -> authenticateUser("correct", CKF_USER_PIN_FINAL_TRY)).hasMessageContaining("would lock");
-    assertThatThrownBy(() -> authenticateUser("correct", CKF_USER_PIN_LOCKED)).hasMessageContaining("is locked");
+    assertThatThrownBy(() -> authenticateUser("correct", CKF_USER_PIN_FINAL_TRY))
+        .hasMessageContaining("would lock");
+    assertThatThrownBy(() -> authenticateUser("correct", CKF_USER_PIN_LOCKED))
+        .hasMessageContaining("is locked");
     assertThatThrownBy(() -> authenticateUser("", 0)).hasMessageContaining("is empty");
     assertThat(submittedPins).isEmpty();
   }
 
   private void authenticateUser(String pin, long tokenFlags) throws PKCS11Exception {
-    guard.authenticateUser(URI, "token", tokenFlags, pin::toCharArray,
+    guard.authenticateUser(
+        URI,
+        "token",
+        tokenFlags,
+        pin::toCharArray,
         submittedPin -> {
           submittedPins.add(String.valueOf(submittedPin));
           if (!String.valueOf(submittedPin).equals("correct")) {

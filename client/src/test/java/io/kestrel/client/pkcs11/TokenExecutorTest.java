@@ -28,9 +28,14 @@ class TokenExecutorTest {
 
   @Test
   void callsAFailedTokenAgainOnlyAfterTheRetryInterval() {
-    Callable<String> failingCall = () -> { throw new PKCS11Exception(CKR_DEVICE_REMOVED, "CKR_DEVICE_REMOVED"); };
-    assertThatThrownBy(() -> executor.executeCall(failingCall, TIMEOUT)).hasMessageContaining("CKR_DEVICE_REMOVED");
-    assertThatThrownBy(() -> executor.executeCall(() -> "signature", TIMEOUT)).hasMessageContaining("CKR_DEVICE_REMOVED");
+    Callable<String> failingCall =
+        () -> {
+          throw new PKCS11Exception(CKR_DEVICE_REMOVED, "CKR_DEVICE_REMOVED");
+        };
+    assertThatThrownBy(() -> executor.executeCall(failingCall, TIMEOUT))
+        .hasMessageContaining("CKR_DEVICE_REMOVED");
+    assertThatThrownBy(() -> executor.executeCall(() -> "signature", TIMEOUT))
+        .hasMessageContaining("CKR_DEVICE_REMOVED");
 
     nowNanos.addAndGet(TokenExecutor.RETRY_INTERVAL.toNanos());
     assertThat(executor.executeCall(() -> "signature", TIMEOUT)).isEqualTo("signature");
@@ -38,9 +43,11 @@ class TokenExecutorTest {
 
   @Test
   void queuesNoCallBehindOneThatTimedOut() {
-    assertThatThrownBy(() -> executor.executeCall(blockedResult::get, Duration.ofMillis(1))).hasMessageContaining("did not answer in 1 ms");
+    assertThatThrownBy(() -> executor.executeCall(blockedResult::get, Duration.ofMillis(1)))
+        .hasMessageContaining("did not answer in 1 ms");
 
     nowNanos.addAndGet(TokenExecutor.RETRY_INTERVAL.toNanos());
-    assertThatThrownBy(() -> executor.executeCall(() -> "signature", TIMEOUT)).hasMessageContaining("did not answer in 1 ms");
+    assertThatThrownBy(() -> executor.executeCall(() -> "signature", TIMEOUT))
+        .hasMessageContaining("did not answer in 1 ms");
   }
 }

@@ -22,7 +22,9 @@ public sealed interface KeyLocation permits FileKey, TokenKey {
     }
   }
 
-  /** Parses a URI or a path relative to {@code baseDirectory}, or throws IllegalArgumentException. */
+  /**
+   * Parses a URI or a path relative to {@code baseDirectory}, or throws IllegalArgumentException.
+   */
   static KeyLocation parse(String text, Path baseDirectory) {
     return Pkcs11Uri.hasScheme(text)
         ? new TokenKey(Pkcs11Uri.parse(text, baseDirectory))

@@ -2,13 +2,12 @@ package io.kestrel.command.profile;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.client.pkcs11.Pkcs11Uri;
-import io.kestrel.command.key.FileKey;
-import io.kestrel.command.key.KeyLocation;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.RegionConnection;
 import io.kestrel.client.Signer;
-import io.kestrel.protocol.crypto.KeyFiles;
+import io.kestrel.client.pkcs11.Pkcs11Uri;
+import io.kestrel.command.key.FileKey;
+import io.kestrel.command.key.KeyLocation;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.support.GenesisFile;
 import io.kestrel.support.InputException;
@@ -51,7 +50,8 @@ public record ClientProfile(
     TomlValue bankId = root.getChild("bank_id");
     TomlValue stateFile = root.getChild("state_file");
     return new ClientProfile(
-        file, root.getChild("genesis").getPath(directory),
+        file,
+        root.getChild("genesis").getPath(directory),
         root.getChild("region").getString(),
         parseKey(root.getChild("key_file"), directory),
         bankId.isMissing() ? null : bankId.getInt(0, Integer.MAX_VALUE),

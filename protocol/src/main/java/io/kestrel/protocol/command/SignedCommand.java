@@ -1,8 +1,5 @@
 package io.kestrel.protocol.command;
 
-import io.kestrel.protocol.crypto.SignatureScheme;
-import io.kestrel.protocol.crypto.Signature;
-import java.util.function.Function;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
@@ -10,10 +7,13 @@ import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.crypto.Signature;
+import io.kestrel.protocol.crypto.SignatureScheme;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.OperatorSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** A command with the signatures collected so far, at most one per key. */
 public record SignedCommand(Command command, List<CommandSignature> signatures)
@@ -69,8 +69,10 @@ public record SignedCommand(Command command, List<CommandSignature> signatures)
   }
 
   /** Returns a copy signed by {@code signer}, which signs with the private key of {@code key}. */
-  public SignedCommand addSignature(SigningContext signing, PublicKey key, Function<byte[], Signature> signer) {
-    return addSignature(new CommandSignature(key, signer.apply(signing.getSignedBytes(Domain.COMMAND, command))));
+  public SignedCommand addSignature(
+      SigningContext signing, PublicKey key, Function<byte[], Signature> signer) {
+    return addSignature(
+        new CommandSignature(key, signer.apply(signing.getSignedBytes(Domain.COMMAND, command))));
   }
 
   /** Returns a copy with {@code signature}, which replaces any earlier one by the same key. */

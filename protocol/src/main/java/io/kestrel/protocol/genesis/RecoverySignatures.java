@@ -2,12 +2,11 @@ package io.kestrel.protocol.genesis;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.protocol.crypto.Signature;
-import java.util.function.Function;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.crypto.SignatureScheme;
 import io.kestrel.protocol.crypto.SigningContext;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 
 /** Adds and verifies the operators' signatures on a genesis with a {@link Recovery}. */
 public final class RecoverySignatures {
@@ -25,7 +25,11 @@ public final class RecoverySignatures {
    */
   public static Genesis addSignature(
       SignatureScheme scheme, Genesis genesis, PrivateKey privateKey) {
-    return addSignature(scheme, genesis, scheme.derivePublicKey(privateKey), message -> scheme.sign(privateKey, message));
+    return addSignature(
+        scheme,
+        genesis,
+        scheme.derivePublicKey(privateKey),
+        message -> scheme.sign(privateKey, message));
   }
 
   /** Does the same with {@code signer}, which signs with the private key of {@code key}. */
@@ -37,7 +41,9 @@ public final class RecoverySignatures {
     signatures.add(
         new Recovery.OperatorSignature(
             key,
-            signer.apply(createContext(scheme, recovery).getSignedBytes(Domain.RECOVERY, removeSignatures(genesis, recovery)))));
+            signer.apply(
+                createContext(scheme, recovery)
+                    .getSignedBytes(Domain.RECOVERY, removeSignatures(genesis, recovery)))));
     signatures.sort(
         Comparator.comparingInt(signature -> recovery.operators().keys().indexOf(signature.key())));
     return genesis.withRecovery(recovery.withSignatures(signatures));

@@ -7,9 +7,9 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import com.sun.net.httpserver.HttpExchange;
 import io.kestrel.core.replica.ReplicaStatus;
 import io.kestrel.support.Json;
+import io.kestrel.support.MetricsPage;
 import io.kestrel.support.PageServer;
 import io.kestrel.support.PageServer.Page;
-import io.kestrel.support.PrometheusText;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
@@ -43,7 +43,7 @@ public final class MonitoringEndpoint implements AutoCloseable {
             "/readyz", MonitoringEndpoint::checkReadiness,
             "/status", status -> new Page(HTTP_OK, "application/json", Json.format(status)),
             "/metrics",
-                status -> new Page(HTTP_OK, PrometheusText.CONTENT_TYPE, metrics.format(status)));
+                status -> new Page(HTTP_OK, MetricsPage.CONTENT_TYPE, metrics.format(status)));
     server = new PageServer(address, this::createPage);
   }
 

@@ -15,7 +15,7 @@ import io.kestrel.server.runtime.SoftwareVersion;
 import io.kestrel.server.runtime.WorkerPools;
 import io.kestrel.server.transport.DatagramStatistics;
 import io.kestrel.server.transport.NettyNetwork;
-import io.kestrel.support.PrometheusText;
+import io.kestrel.support.MetricsPage;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -62,178 +62,184 @@ public final class ReplicaMetrics {
   }
 
   String format(ReplicaStatus status) {
-    PrometheusText text = new PrometheusText();
-    addLedgerMetrics(text, status);
+    MetricsPage page = new MetricsPage();
+    addLedgerMetrics(page, status);
     if (status.ordering() != null) {
-      addOrderingMetrics(text, status.ordering(), status.health());
+      addOrderingMetrics(page, status.ordering(), status.health());
     }
-    addSyncMetrics(text, status.sync());
-    addDivergenceMetrics(text, status.divergence());
-    HealthMetrics.addMetrics(text, status.health());
+    addSyncMetrics(page, status.sync());
+    addDivergenceMetrics(page, status.divergence());
+    HealthMetrics.addMetrics(page, status.health());
     // Voters report only to members, so any other replica would take them all for silent.
     if (status.ordering() != null && status.membership().role() != null) {
-      HealthMetrics.addVoterMetrics(text, status.ordering(), status.health());
+      HealthMetrics.addVoterMetrics(page, status.ordering(), status.health());
     }
     Map<String, Long> queueDepths = new TreeMap<>(status.queueDepths());
     queueDepths.put("replica_thread", replicaThread.countQueuedEvents());
-    text.add("kestrel_queue_depth", "The items that wait in a queue.", "queue", queueDepths);
-    addConnectionMetrics(text);
-    addProcessMetrics(text);
-    addStageMetrics(text);
-    text.add("kestrel_events_total", "Events and rejected inputs.", "event", log.getCounts());
-    return text.toString();
+    page.addValues("kestrel_queue_depth", "The items that wait in a queue.", "queue", queueDepths);
+    addConnectionMetrics(page);
+    addProcessMetrics(page);
+    addStageMetrics(page);
+    page.addValues("kestrel_events_total", "Events and rejected inputs.", "event", log.getCounts());
+    return page.formatText();
   }
 
-  private static void addLedgerMetrics(PrometheusText text, ReplicaStatus status) {
-    text.add("kestrel_cluster_id", "The ID of this replica's cluster.", status.clusterId());
-    text.addFlag(
+  private static void addLedgerMetrics(MetricsPage page, ReplicaStatus status) {
+    page.addValue("kestrel_cluster_id", "The ID of this replica's cluster.", status.clusterId());
+    page.addFlag(
         "kestrel_ready",
         "Whether this replica accepts writes and votes.",
         status.findReadinessProblem() == null);
-    text.add("kestrel_ledger_entries", "The size of the executed ledger.", status.ledgerSize());
-    text.add(
+    page.addValue(
+        "kestrel_ledger_entries", "The size of the executed ledger.", status.ledgerSize());
+    page.addValue(
         "kestrel_network_epoch", "The number of regions added or retired.", status.networkEpoch());
-    text.add(
+    page.addValue(
         "kestrel_coordinator_cluster_id",
         "The cluster that makes the cuts.",
         status.coordinatorClusterId());
-    text.add(
+    page.addValue(
         "kestrel_unordered_seconds",
         "How long this cluster's oldest unordered batch has waited.",
         status.unorderedMillis() / MILLIS_PER_SECOND);
-    text.addHistogram(
+    page.addHistogram(
         "kestrel_commit_latency_seconds",
         "The time from a request's arrival at this replica to its execution.",
         status.commitLatency());
-    text.add(
+    page.addValues(
         "kestrel_chain_height",
         "The newest batch held.",
         "cluster_id",
         mapChains(status, ChainStatus::height));
-    text.add(
+    page.addValues(
         "kestrel_chain_executed_height",
         "The newest batch executed.",
         "cluster_id",
         mapChains(status, ChainStatus::executedHeight));
-    text.add(
+    page.addValue(
         "kestrel_equivocators",
         "The members against which this replica holds evidence.",
         status.equivocators().size());
-    text.add(
+    page.addValue(
         "kestrel_registered_epoch_keys",
         "This replica's keys for future epochs.",
         status.membership().registeredKeyCount());
   }
 
   private static void addOrderingMetrics(
-      PrometheusText text, OrderingStatus ordering, HealthStatus health) {
-    text.add("kestrel_epoch", "This cluster's epoch.", ordering.epoch());
-    text.add("kestrel_view", "The view, which rises with each change of leader.", ordering.view());
-    text.add(
+      MetricsPage page, OrderingStatus ordering, HealthStatus health) {
+    page.addValue("kestrel_epoch", "This cluster's epoch.", ordering.epoch());
+    page.addValue(
+        "kestrel_view", "The view, which rises with each change of leader.", ordering.view());
+    page.addValue(
         "kestrel_term", "The term, which rises with each change of coordinator.", ordering.term());
-    text.addFlag("kestrel_leader", "Whether this replica leads its cluster.", ordering.leading());
-    text.addFlag("kestrel_voting", "Whether this replica votes.", health.diagnosis().voting());
+    page.addFlag("kestrel_leader", "Whether this replica leads its cluster.", ordering.leading());
+    page.addFlag("kestrel_voting", "Whether this replica votes.", health.diagnosis().voting());
   }
 
-  private static void addSyncMetrics(PrometheusText text, SyncStatus sync) {
-    text.addFlag(
+  private static void addSyncMetrics(MetricsPage page, SyncStatus sync) {
+    page.addFlag(
         "kestrel_history_complete",
         "Whether this replica holds all history.",
         sync.historyComplete());
-    text.add("kestrel_missing_entries", "The entries left to fetch.", sync.missingEntryCount());
-    text.add("kestrel_unindexed_entries", "The entries left to index.", sync.unindexedEntryCount());
-    text.addFlag(
+    page.addValue(
+        "kestrel_missing_entries", "The entries left to fetch.", sync.missingEntryCount());
+    page.addValue(
+        "kestrel_unindexed_entries", "The entries left to index.", sync.unindexedEntryCount());
+    page.addFlag(
         "kestrel_ids_known", "Whether this replica can check every ID.", sync.knowsAllIds());
-    text.add("kestrel_backfilled_bytes_total", "The history fetched.", sync.backfilledBytes());
-    text.add("kestrel_snapshot_sequence", "The newest snapshot.", sync.snapshotSequence());
+    page.addValue("kestrel_backfilled_bytes_total", "The history fetched.", sync.backfilledBytes());
+    page.addValue("kestrel_snapshot_sequence", "The newest snapshot.", sync.snapshotSequence());
     ArchiveStatus archive = sync.archive();
-    text.addFlag(
+    page.addFlag(
         "kestrel_archive_unusable",
         "Whether this replica cannot use its region's archive.",
         !archive.problem().isEmpty());
-    text.add(
+    page.addValue(
         "kestrel_archive_held_entries",
         "The prefix that the region is certified to hold.",
         archive.heldSize());
-    text.add(
+    page.addValue(
         "kestrel_retention_floor",
         "The first position that this replica stores.",
         archive.retentionFloor());
-    text.add(
+    page.addValue(
         "kestrel_archive_overdue_entries",
         "The entries that are stored beyond the retention.",
         archive.overdueEntryCount());
-    text.add(
+    page.addValue(
         "kestrel_archive_refill_entries",
         "The dropped entries that the region has yet to hold again.",
         archive.refillEntryCount());
-    text.add(
+    page.addValue(
         "kestrel_archive_damaged_ranges",
         "The archived ranges that await repair.",
         archive.damagedRangeCount());
   }
 
-  private void addDivergenceMetrics(PrometheusText text, DivergenceStatus divergence) {
-    text.addFlag(
+  private void addDivergenceMetrics(MetricsPage page, DivergenceStatus divergence) {
+    page.addFlag(
         "kestrel_state_disputed",
         "Whether f + 1 voters have signed a state other than this replica's.",
         divergence != DivergenceStatus.NONE);
-    text.add(
+    page.addValue(
         "kestrel_state_repairs_total",
         "The re-executions, and the adoptions of the peers' state.",
         log.getCounts().getOrDefault("state_repair_started", 0L)
             + log.getCounts().getOrDefault("stored_entries_diverged", 0L));
   }
 
-  private void addConnectionMetrics(PrometheusText text) {
-    text.add(
+  private void addConnectionMetrics(MetricsPage page) {
+    page.addValue(
         "kestrel_connected_peers",
         "The peers with an ordering connection.",
         network.getConnectedPeerCount());
-    text.add("kestrel_peer_queued_bytes", "The size of all send queues.", network.getQueuedBytes());
-    text.add(
+    page.addValue(
+        "kestrel_peer_queued_bytes", "The size of all send queues.", network.getQueuedBytes());
+    page.addValues(
         "kestrel_peer_sent_bytes_total",
         "The messages queued for peers.",
         "topic",
         mapConstants(Topic.values(), network::getSentBytes));
-    text.add(
+    page.addValues(
         "kestrel_peer_received_bytes_total",
         "The messages received from peers.",
         "topic",
         mapConstants(Topic.values(), network::getReceivedBytes));
-    text.add("kestrel_api_connections", "The open client connections.", api.getConnectionCount());
-    text.add(
+    page.addValue(
+        "kestrel_api_connections", "The open client connections.", api.getConnectionCount());
+    page.addValue(
         "kestrel_api_buffer_bytes", "The network buffers of all clients.", api.getBufferBytes());
-    addDatagramMetrics(text);
+    addDatagramMetrics(page);
   }
 
-  private void addDatagramMetrics(PrometheusText text) {
+  private void addDatagramMetrics(MetricsPage page) {
     DatagramStatistics statistics = network.getDatagramStatistics();
-    text.add(
+    page.addValue(
         "kestrel_datagram_peers",
         "The peers in other regions that datagrams reach.",
         statistics.datagramPeerCount());
-    text.add(
+    page.addValue(
         "kestrel_datagram_fallback_peers",
         "The peers in other regions that get live messages over TCP instead.",
         statistics.fallbackPeerCount());
-    text.add(
+    page.addValue(
         "kestrel_datagram_sent_bytes_total",
         "The sent datagrams, with parity and IP headers.",
         network.getSentDatagramBytes());
-    text.add(
+    page.addValues(
         "kestrel_datagram_round_trip_seconds",
         "The smoothed round trip to a peer in another region.",
         "peer",
         statistics.roundTripSecondsByAddress());
-    text.add(
+    page.addValues(
         "kestrel_datagram_loss_ratio",
         "The share of recent datagrams to a peer that were lost.",
         "peer",
         statistics.lossRateByAddress());
   }
 
-  private void addStageMetrics(PrometheusText text) {
+  private void addStageMetrics(MetricsPage page) {
     Map<String, Long> counts = new LinkedHashMap<>();
     Map<String, Double> seconds = new LinkedHashMap<>();
     log.getDurations()
@@ -242,35 +248,35 @@ public final class ReplicaMetrics {
               counts.put(stage, total.count());
               seconds.put(stage, total.sumNanos() / 1e9);
             });
-    text.add("kestrel_stage_samples_total", "The timed runs of a stage.", "stage", counts);
-    text.add("kestrel_stage_seconds_total", "The time of those runs.", "stage", seconds);
+    page.addValues("kestrel_stage_samples_total", "The timed runs of a stage.", "stage", counts);
+    page.addValues("kestrel_stage_seconds_total", "The time of those runs.", "stage", seconds);
   }
 
-  private void addProcessMetrics(PrometheusText text) {
-    text.add(
+  private void addProcessMetrics(MetricsPage page) {
+    page.addValues(
         "kestrel_build_info",
         "The version of the software.",
         "version",
         Map.of(SoftwareVersion.getVersion(), 1));
-    text.add(
+    page.addValues(
         "kestrel_worker_queued_tasks",
         "The tasks that wait for a worker thread.",
         "pool",
         mapConstants(Pool.values(), workers::getQueueLength));
-    text.add(
+    page.addValue(
         "kestrel_disk_free_bytes",
         "The usable space on the data directory's file system.",
         dataDirectory.toFile().getUsableSpace());
-    text.add(
+    page.addValue(
         "kestrel_heap_used_bytes",
         "The Java heap in use.",
         ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());
-    text.add(
+    page.addValue(
         "kestrel_gc_seconds_total",
         "The time spent in garbage collection.",
         getCollectorNanos() / 1e9);
     Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
-    text.add(
+    page.addValue(
         "process_cpu_seconds_total",
         "The CPU time of the process.",
         cpuTime.toMillis() / MILLIS_PER_SECOND);
