@@ -239,6 +239,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A process read behind a receipt of another process of its state file](bugs/shared-state-read-behind.md)
 - [A profile that had listed a retirement still trusted the retired keys](bugs/retirement-not-kept.md)
 - [A proposed activation of rules stopped a region that had been rolled back](bugs/activation-after-rollback.md)
+- [A slow disk blocks the replica thread](bugs/slow-disk-blocks-ordering.md)
 - [A quorum with two backfilling voters refuses writes](bugs/two-returning-voters-stall.md)
 - [A read through another region was current without the bank's own payment](bugs/other-region-read-current.md)
 - [A read with a valid key failed after another key was revoked](bugs/rotated-key-read.md)

@@ -111,6 +111,11 @@ public final class ReplicaLog {
     return voteWriteCount > durableVoteWriteCount ? durableVoteWriteCount + 1 : 0;
   }
 
+  /** Returns whether storing further batches may wait for the disk. */
+  public boolean hasWriteBacklog() {
+    return log.hasWriteBacklog();
+  }
+
   public long countPendingVoteWrites() {
     return voteWriteCount - durableVoteWriteCount;
   }

@@ -283,6 +283,10 @@ public final class CoordinatorMonitor implements ChainListener {
     boolean termStarted = executor.getExecutedCut().term() == currentTerm;
     long timeoutNanos = estimator.getTimeoutNanos();
     long ageNanos = availability.getUnorderedNanos();
+    if (executor.isPaused()) {
+      // This replica's disk delays the execution, not the coordinator.
+      timeoutStartNanos = nowNanos - timeoutNanos / 2;
+    }
     if (ageNanos > timeoutNanos
         && !hasMajority(
             clusterId -> isHeard(clusterId, ageNanos / 2) && importsUnorderedBatch(clusterId))) {

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Executes committed cuts, oldest first. A cut contributes the batches that it covers and its
@@ -41,6 +42,7 @@ public final class CutExecutor implements ChainListener {
   private static final int STEP_BYTES = 512 << 10;
 
   private static final int BATCH_OVERHEAD_BYTES = 256;
+  private static final long PAUSE_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Hash networkId;
@@ -61,6 +63,7 @@ public final class CutExecutor implements ChainListener {
   private ClockLeads clockLeads = ClockLeads.EMPTY;
   private long lastProgressNanos;
   private boolean stepScheduled;
+  private BooleanSupplier pauseCondition = () -> false;
 
   public CutExecutor(
       Hash networkId,
@@ -85,6 +88,19 @@ public final class CutExecutor implements ChainListener {
 
   public void addListener(ExecutionListener listener) {
     listeners.add(listener);
+  }
+
+  /**
+   * Defers each cut while {@code condition} holds, except in {@link #executeAll}. The replica keeps
+   * voting, and the unexecuted batches throttle its banks.
+   */
+  public void setPauseCondition(BooleanSupplier condition) {
+    pauseCondition = condition;
+  }
+
+  /** Returns whether execution waits for the pause condition, which is no fault of any peer. */
+  public boolean isPaused() {
+    return pauseCondition.getAsBoolean();
   }
 
   public CutId getExecutedCut() {
@@ -233,13 +249,14 @@ public final class CutExecutor implements ChainListener {
   private void scheduleStep() {
     if (!stepScheduled) {
       stepScheduled = true;
-      scheduler.schedule(
-          0,
-          () -> {
-            stepScheduled = false;
-            executeCuts(STEP_BYTES);
-          });
+      scheduler.schedule(isPaused() ? PAUSE_POLL_INTERVAL_NANOS : 0, this::runStep);
     }
+  }
+
+  private void runStep() {
+    stepScheduled = false;
+
+    executeCuts(isPaused() ? 0 : STEP_BYTES);
   }
 
   private void executeCuts(long budgetBytes) {

@@ -45,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -351,6 +352,20 @@ public final class Replica {
     ordering.controlRecords.submitCommand(command);
   }
 
+  /**
+   * Wraps a handler that stores batches. The gap repair fetches them once the log has caught up.
+   */
+  private BiConsumer<PublicKey, byte[]> dropDuringLogBacklog(
+      BiConsumer<PublicKey, byte[]> handler) {
+    return (peer, message) -> {
+      if (state.log.hasWriteBacklog()) {
+        environment.diagnostics().countEvent("log_backlog_message_dropped");
+      } else {
+        handler.accept(peer, message);
+      }
+    };
+  }
+
   private MessageDispatcher createDispatcher() {
     MessageDispatcher dispatcher =
         new MessageDispatcher(
@@ -358,7 +373,8 @@ public final class Replica {
             ordering.agreement::findLeader,
             state.budgets,
             environment.diagnostics());
-    dispatcher.addRoute(Topic.AGREEMENT, Senders.OWN_CLUSTER, ordering.agreement::onMessage);
+    dispatcher.addRoute(
+        Topic.AGREEMENT, Senders.OWN_CLUSTER, dropDuringLogBacklog(ordering.agreement::onMessage));
     dispatcher.addRoute(Topic.REQUESTS, Senders.OWN_CLUSTER, ordering.requests::onMessage);
     dispatcher.addRoute(
         Topic.CONTROL_RECORDS, Senders.KNOWN_PEERS, ordering.controlRecords::onMessage);
@@ -373,7 +389,8 @@ public final class Replica {
     dispatcher.addRoute(Topic.HEALTH, Senders.OWN_CLUSTER, health::onMessage);
     dispatcher.addRoute(
         Topic.ACCEPTANCES, Senders.KNOWN_PEERS, ordering.acceptanceVoter::onMessage);
-    dispatcher.addRoute(Topic.EXCHANGE, Senders.KNOWN_PEERS, exchange::onMessage);
+    dispatcher.addRoute(
+        Topic.EXCHANGE, Senders.KNOWN_PEERS, dropDuringLogBacklog(exchange::onMessage));
     for (Topic topic : List.of(Topic.SYNC, Topic.BULK_SYNC)) {
       dispatcher.addRoute(
           topic, Senders.ANYONE, (peer, message) -> sync.onMessage(peer, topic, message));

@@ -46,6 +46,7 @@ final class ReplicatedState {
             storage.proofs(),
             scheduler,
             environment.diagnostics());
+    executor.setPauseCondition(storage::hasWriteBacklog);
     directory = new PeerDirectory(identityKey, chains, ledger, scheduler);
     budgets = new VerificationBudgets(directory, scheduler);
     clock = new ClusterClock(directory, scheduler);

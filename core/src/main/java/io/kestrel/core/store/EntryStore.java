@@ -42,6 +42,11 @@ public interface EntryStore extends EntrySink, MerkleNodeSource {
   /** Calls {@code onDurable} on the replica thread once all earlier entries are on disk. */
   void flush(Runnable onDurable);
 
+  /** Returns whether so many entries are unwritten that further appends may wait for the disk. */
+  default boolean hasWriteBacklog() {
+    return false;
+  }
+
   /**
    * Returns consecutive entries from {@code range.start}, stopping after {@code maxBytes} or at a
    * missing one. Damage that a read detects becomes a missing range.

@@ -40,6 +40,12 @@ public interface IdStore extends EntrySink {
   void reset(long ledgerSize);
 
   /**
+   * Returns whether so many tables await {@link #runMaintenanceStep} that further appends may have
+   * to write them.
+   */
+  boolean hasWriteBacklog();
+
+  /**
    * Looks up {@code keys}. Blocks.
    *
    * @param excluded positions whose IDs the caller checks itself

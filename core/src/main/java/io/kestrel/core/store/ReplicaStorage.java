@@ -14,6 +14,11 @@ public record ReplicaStorage(
     EvidenceStore evidence,
     ArchiveStore.Factory archives) {
 
+  /** Returns whether further appends to any store may wait for the disk. */
+  public boolean hasWriteBacklog() {
+    return log.hasWriteBacklog() || entries.hasWriteBacklog() || idIndex.hasWriteBacklog();
+  }
+
   /**
    * Returns the sink for executed entries. An entry's IDs are indexed as soon as it is appended.
    */

@@ -31,6 +31,11 @@ public interface WriteAheadLog {
   /** Appends a record and returns its address. Addresses increase. */
   long append(Encodable record);
 
+  /** Returns whether so many records are not durable that further appends may wait for the disk. */
+  default boolean hasWriteBacklog() {
+    return false;
+  }
+
   /** Calls {@code onDurable} on the replica thread once all earlier appends are on disk. */
   void sync(Runnable onDurable);
 

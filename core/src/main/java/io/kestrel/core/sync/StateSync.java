@@ -431,6 +431,10 @@ public final class StateSync implements ExecutionListener {
       diagnostics.recordEvent(
           "backfill_throttled", "bytesPerSecond=%d", (long) throttle.getBytesPerSecond());
     }
+    if (executor.isPaused()) {
+      // Installing a snapshot would wait for the same disk.
+      catchUp.onProgress();
+    }
     catchUp.onTick(locator);
     pendingRegionConnector.onTick();
     additionCollector.onTick();

@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  * neither holds comes from {@link PinnedNodes} or is computed from its children.
  */
 public final class SegmentStore implements EntryStore, AutoCloseable {
-  /** Above this volume of unwritten entries, an append waits for the disk. */
-  private static final int MAX_UNWRITTEN_BYTES = RecentEntries.MAX_UNWRITTEN_BYTES;
+  /** Above this volume, an append waits for the disk. Execution pauses at half of it. */
+  private static final int MAX_UNWRITTEN_BYTES = 2 * RecentEntries.MAX_UNWRITTEN_BYTES;
 
   private final SegmentLayout layout;
   private final RecentEntries recentEntries;
@@ -139,6 +139,11 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
   @Override
   public void computeTreeHead(Consumer<TreeHead> callback) {
     hasher.computeTreeHead(callback);
+  }
+
+  @Override
+  public boolean hasWriteBacklog() {
+    return recentEntries.getUnwrittenBytes() >= RecentEntries.MAX_UNWRITTEN_BYTES;
   }
 
   @Override

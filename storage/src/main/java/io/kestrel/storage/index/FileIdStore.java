@@ -39,6 +39,10 @@ public final class FileIdStore implements IdStore, AutoCloseable {
   /** With closed tables for more ranges than this, an append waits for the disk. */
   private static final int MAX_CLOSED_RANGE_COUNT = 4;
 
+  /** One range of the default layout below that limit, since a cut may close a further table. */
+  private static final long BACKLOG_ROW_COUNT =
+      (MAX_CLOSED_RANGE_COUNT - 1L) << RunLayout.DEFAULT.getBaseLevel();
+
   private static final int MAX_CLOSED_TABLE_COUNT = 32;
   private static final int MAX_PENDING_MERGE_COUNT = 2;
 
@@ -106,6 +110,12 @@ public final class FileIdStore implements IdStore, AutoCloseable {
         limitTables();
       }
     }
+  }
+
+  @Override
+  public boolean hasWriteBacklog() {
+    return sumRowCapacity(catalog.getView().closedTables) > BACKLOG_ROW_COUNT
+        && !builder.findWholeRange().isEmpty();
   }
 
   @Override
@@ -366,7 +376,7 @@ public final class FileIdStore implements IdStore, AutoCloseable {
 
   private Backlog measureBacklog(long mergeLimit) {
     int mergeCount = builder.listMerges(mergeLimit).size();
-    if (mergeCount > MAX_PENDING_MERGE_COUNT) {
+    if (mergeCount > MAX_PENDING_MERGE_COUNT || hasWriteBacklog()) {
       return Backlog.OVERDUE;
     }
     return mergeCount > 0 || !builder.findWholeRange().isEmpty() ? Backlog.PENDING : Backlog.NONE;
@@ -388,8 +398,11 @@ public final class FileIdStore implements IdStore, AutoCloseable {
 
   private boolean exceedsLimits(List<IdTable> tables) {
     return tables.size() > MAX_CLOSED_TABLE_COUNT
-        || tables.stream().mapToLong(IdTable::getRowCapacity).sum()
-            > (long) MAX_CLOSED_RANGE_COUNT * getRangeEntryCount();
+        || sumRowCapacity(tables) > (long) MAX_CLOSED_RANGE_COUNT * getRangeEntryCount();
+  }
+
+  private static long sumRowCapacity(List<IdTable> tables) {
+    return tables.stream().mapToLong(IdTable::getRowCapacity).sum();
   }
 
   /** Returns null if the run is absent or damaged, or does not meet {@code condition}. */

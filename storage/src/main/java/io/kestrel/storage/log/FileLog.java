@@ -33,7 +33,12 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
    */
   private static final int DEFERRED_WRITE_THRESHOLD_BYTES = 8 << 20;
 
-  /** Above this volume of unwritten records, an append waits for the disk. */
+  /** From this volume of records that are not durable, the replica accepts no further batch. */
+  private static final int BACKLOG_BYTES = 48 << 20;
+
+  /**
+   * Above this volume, an append waits for the disk. The difference holds the batches in progress.
+   */
   private static final int MAX_PENDING_BYTES = 64 << 20;
 
   private final LogFiles files;
@@ -154,6 +159,11 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
       writeQueue.drain();
     }
     return address;
+  }
+
+  @Override
+  public synchronized boolean hasWriteBacklog() {
+    return pendingBytes >= BACKLOG_BYTES;
   }
 
   @Override

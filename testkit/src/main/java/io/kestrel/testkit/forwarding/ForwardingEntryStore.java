@@ -65,6 +65,11 @@ public abstract class ForwardingEntryStore implements EntryStore {
   }
 
   @Override
+  public boolean hasWriteBacklog() {
+    return delegate.hasWriteBacklog();
+  }
+
+  @Override
   public void flush(Runnable onDurable) {
     delegate.flush(onDurable);
   }

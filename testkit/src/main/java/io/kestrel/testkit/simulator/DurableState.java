@@ -242,6 +242,11 @@ final class DurableState {
     }
 
     @Override
+    public boolean hasWriteBacklog() {
+      return delegate.hasWriteBacklog();
+    }
+
+    @Override
     public void acknowledgeDamage() {
       delegate.acknowledgeDamage();
     }

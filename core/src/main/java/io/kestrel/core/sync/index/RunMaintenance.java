@@ -89,6 +89,7 @@ public final class RunMaintenance {
     }
     if (refutedRuns.isEmpty()
         && backlog == IdStore.Backlog.NONE
+        && !store.hasWriteBacklog()
         && !staggeredStart.tryStart(
             ledger.getSize(), environment.scheduler().getMonotonicNanos())) {
       return;

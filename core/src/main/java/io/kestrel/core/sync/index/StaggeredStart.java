@@ -16,6 +16,7 @@ final class StaggeredStart {
   private final int rangeEntryCount;
   private final long delayEntryCount;
   private long dueNanos = Long.MAX_VALUE;
+  private long startLedgerSize = Long.MAX_VALUE;
 
   /** {@code replicaHash} is uniformly distributed. */
   StaggeredStart(int rangeEntryCount, int replicaHash) {
@@ -26,11 +27,14 @@ final class StaggeredStart {
   /** Returns whether work that is due may start. Until then, it is called at every tick. */
   boolean tryStart(long ledgerSize, long nowNanos) {
     dueNanos = Math.min(dueNanos, nowNanos);
-    if (ledgerSize % rangeEntryCount < delayEntryCount
+    startLedgerSize =
+        Math.min(startLedgerSize, ledgerSize - ledgerSize % rangeEntryCount + delayEntryCount);
+    if (ledgerSize < startLedgerSize
         && nowNanos - dueNanos + Scheduler.TICK_NANOS < delayEntryCount * MAX_NANOS_PER_ENTRY) {
       return false;
     }
     dueNanos = Long.MAX_VALUE;
+    startLedgerSize = Long.MAX_VALUE;
     return true;
   }
 }

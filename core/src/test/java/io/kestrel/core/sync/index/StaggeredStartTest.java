@@ -23,4 +23,10 @@ class StaggeredStartTest {
     assertThat(start.tryStart(RANGE_ENTRY_COUNT, SECONDS.toNanos(2))).isTrue();
     assertThat(start.tryStart(2 * RANGE_ENTRY_COUNT, SECONDS.toNanos(60))).isFalse();
   }
+
+  @Test
+  void startsIfTheLedgerPassesItsShareBetweenTwoCalls() {
+    assertThat(start.tryStart(RANGE_ENTRY_COUNT + 59_000, 0)).isFalse();
+    assertThat(start.tryStart(2 * RANGE_ENTRY_COUNT + 1_000, 1)).isTrue();
+  }
 }
