@@ -1,5 +1,6 @@
 package io.kestrel.core.proposal;
 
+import java.util.function.BooleanSupplier;
 import io.kestrel.consensus.ChainTip;
 import io.kestrel.core.acceptance.AcceptanceGate;
 import io.kestrel.core.chain.Chain;
@@ -58,6 +59,7 @@ public final class BatchBuilder {
   private final ReadBarriers readBarriers;
   private final EpochChangeRules epochChanges;
   private final ClusterClock clock;
+  private final BooleanSupplier installationPending;
   private final ReplicaSettings settings;
   private final Scheduler scheduler;
   private final Diagnostics diagnostics;
@@ -88,6 +90,7 @@ public final class BatchBuilder {
       ReadBarriers readBarriers,
       EpochChangeRules epochChanges,
       ClusterClock clock,
+ BooleanSupplier installationPending,
       ReplicaSettings settings,
       Environment environment) {
     this.chains = chains;
@@ -98,6 +101,7 @@ public final class BatchBuilder {
     this.readBarriers = readBarriers;
     this.epochChanges = epochChanges;
     this.clock = clock;
+    this.installationPending = installationPending;
     this.settings = settings;
     this.scheduler = environment.scheduler();
     this.diagnostics = environment.diagnostics();
@@ -294,8 +298,12 @@ public final class BatchBuilder {
     return clock.isChainTimeBehind(chain);
   }
 
+  /**
+   * Returns whether a leader in this replica's state must not propose. Voters that have installed a
+   * snapshot cannot verify imports below it, so a leader first installs the one that it fetches.
+   */
   public boolean isBlocked(Chain chain) {
-    return protocol.isChildBlocked(chain.getTip().header());
+    return installationPending.getAsBoolean() || protocol.isChildBlocked(chain.getTip().header());
   }
 
   /** Returns whether the chain has long been unordered, and no majority of chains is advancing. */

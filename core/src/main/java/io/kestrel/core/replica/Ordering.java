@@ -81,7 +81,7 @@ final class Ordering {
       TransferIdIndex idIndex,
       IndexCoverage coverage,
       ReadinessPool readiness,
-      BooleanSupplier endedKeysErased) {
+      BooleanSupplier endedKeysErased, BooleanSupplier installationPending) {
     this.signing = signing;
     this.settings = settings;
     this.environment = environment;
@@ -141,7 +141,7 @@ final class Ordering {
     readBarriers =
         new ReadBarriers(
             directory.getIdentityKey(), chains, this::findLeader, environment.network());
-    agreement = createAgreement(exchange, coverage);
+    agreement = createAgreement(exchange, coverage, installationPending);
     acceptanceCollector =
         new AcceptanceCollector(
             signing, chains, state.executor, ledger, directory, this::findLeader, environment);
@@ -213,7 +213,7 @@ final class Ordering {
         environment);
   }
 
-  private LocalAgreement createAgreement(BatchFetcher fetcher, IndexCoverage coverage) {
+  private LocalAgreement createAgreement(BatchFetcher fetcher, IndexCoverage coverage, BooleanSupplier installationPending) {
     BatchBuilder builder =
         new BatchBuilder(
             state.chains,
@@ -226,6 +226,7 @@ final class Ordering {
             readBarriers,
             epochChanges,
             state.clock,
+            installationPending,
             settings,
             environment);
     ProposalValidator validator =

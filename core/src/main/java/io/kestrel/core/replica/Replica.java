@@ -149,7 +149,7 @@ public final class Replica {
             sync.getIdIndex(),
             sync.getIndexCoverage(),
             readiness,
-            membership::areEndedKeysErased);
+            membership::areEndedKeysErased, sync::isSnapshotInstallationPending);
     api = new ClientService(signing, createApiBackend(signing, identityKey), storage, environment);
     divergence =
         new DivergenceMonitor(

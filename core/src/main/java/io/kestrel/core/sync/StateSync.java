@@ -359,6 +359,11 @@ public final class StateSync implements ExecutionListener {
         ::confirmHistory;
   }
 
+  /** See {@link CatchUp#isInstallationPending}. */
+  public boolean isSnapshotInstallationPending() {
+    return catchUp.isInstallationPending();
+  }
+
   public SyncStatus getStatus() {
     long missingEntryCount = entryBackfill.getMissingPositions().countPositions();
     long unindexedEntryCount = indexer.countUnindexedEntries();

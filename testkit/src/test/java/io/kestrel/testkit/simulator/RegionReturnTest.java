@@ -2,6 +2,7 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.Outcome;
@@ -136,6 +137,27 @@ class RegionReturnTest extends MembershipScenario {
     assertThat(getSyncStatus(getLeader(FRANKFURT)).snapshotSequence()).isEqualTo(sequence + 1);
     assertThat(getEventCount("snapshot_installed")).isPositive();
     simulation.finish(TIMEOUT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 300, 500})
+  void leaderStaysAlthoughItsFollowersInstallTheSnapshotFirst(int leaderDelayMillis) {
+    createNetwork(settings -> settings.withSnapshotInterval(SNAPSHOT_INTERVAL), 4, 4, 4);
+    simulation.start();
+    runAbsence(Duration.ofSeconds(70), isolateRegion());
+    SimulatedReplica leader = getLeader(SAO_PAULO);
+    interceptor.setRule(
+        transmission -> {
+          boolean isDelayed =
+              transmission.receiver().equals(leader.getMember().identityKey())
+                  && transmission.getMessage() instanceof SyncResponse.Chunk;
+          transmission.deliverAfter(isDelayed ? Duration.ofMillis(leaderDelayMillis).toNanos() : 0);
+        });
+
+    assertOwnReceiptWithin(Duration.ofSeconds(5));
+
+    assertThat(getEventCount("snapshot_installed")).isGreaterThanOrEqualTo(4);
+    assertThat(getEventCount("view_changed")).isZero();
   }
 
   @Test

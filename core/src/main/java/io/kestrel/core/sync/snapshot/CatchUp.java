@@ -94,6 +94,11 @@ public final class CatchUp {
     return download != null || installing;
   }
 
+  /** Returns whether a required snapshot is being installed, or its download advances. */
+  public boolean isInstallationPending() {
+    return isSnapshotNeeded() && (installing || (download != null && !downloadStalled));
+  }
+
   public void onProgress() {
     stalledTickCount = 0;
   }
