@@ -72,6 +72,42 @@ class FailoverTest extends ScriptedTestBase {
   }
 
   @Test
+  void resendsNothingWithinTheExtraDelayThatTheClusterClaims() {
+    BankClient bank = openActiveBank();
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      claimExtraDelay(voter, 1_500);
+      voter.delayReceipts(Duration.ofSeconds(2));
+    }
+    scheduler.advance(Duration.ofSeconds(1));
+    int requestCount = countReceivedRequests();
+
+    assertSaved(bank.submit(createTransfer(7)), ONE_COMMIT.plusSeconds(2));
+
+    assertThat(countReceivedRequests()).isEqualTo(requestCount + 1);
+    assertThat(events).doesNotContain("replica_avoided");
+  }
+
+  @Test
+  void oneVotersClaimOfAnExtraDelayExtendsNoTimeout() {
+    BankClient bank = openActiveBank();
+    claimExtraDelay(getPreferredVoter(), 60_000);
+    scheduler.advance(Duration.ofSeconds(1));
+    getPreferredVoter().hang();
+
+    assertSaved(bank.submit(createTransfer(7)), ONE_COMMIT.plusMillis(400));
+  }
+
+  private static void claimExtraDelay(ScriptedReplica voter, int delayMillis) {
+    voter.filterOutput(
+        frame ->
+            frame.hasState()
+                ? frame.toBuilder()
+                    .setState(frame.getState().toBuilder().setExtraDelayMillis(delayMillis))
+                    .build()
+                : frame);
+  }
+
+  @Test
   void avoidsVoterThatWithholdsReceipts() {
     assertFaultCostsOneTimeout(
         voter -> voter.filterOutput(frame -> frame.hasReceipts() ? null : frame));

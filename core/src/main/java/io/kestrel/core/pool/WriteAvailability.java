@@ -79,7 +79,7 @@ public final class WriteAvailability {
           chain.getClusterId());
     }
     // A quorum that responds but is slow still commits, so its measured delay does not count.
-    long delayNanos = Math.min(quorumDelayNanos.getAsLong(), MAX_QUORUM_DELAY_NANOS);
+    long delayNanos = getExtraDelayNanos();
     if (scheduler.getMonotonicNanos() - chain.getLastLink().getArrivalNanos() - delayNanos
         > quorumTimeoutNanos) {
       return Refusal.create(
@@ -91,7 +91,8 @@ public final class WriteAvailability {
           directory.countResponsiveVoters(chain.getConfiguration()),
           chain.getConfiguration().getQuorumSize());
     }
-    long unorderedNanos = getUnorderedNanos() - delayNanos;
+    // Ordering a batch takes two further agreements: the cut's and its acceptance's.
+    long unorderedNanos = getUnorderedNanos() - Math.min(2 * delayNanos, MAX_QUORUM_DELAY_NANOS);
     if (unorderedNanos > unorderedTimeoutNanos
         || (unorderedNanos > quorumTimeoutNanos && isCutOff(chain))) {
       return Refusal.create(
@@ -111,6 +112,11 @@ public final class WriteAvailability {
         && (bank == null
             || bank.movedPosition() == Entry.NO_POSITION
             || clusterCoverage.hasEnoughCompletePeers());
+  }
+
+  /** Returns what slow cores and disks add to a commit, as this replica estimates it. */
+  public long getExtraDelayNanos() {
+    return Math.min(quorumDelayNanos.getAsLong(), MAX_QUORUM_DELAY_NANOS);
   }
 
   /** Returns the age of the cluster's oldest certified batch that has not executed, or 0. */

@@ -17,6 +17,9 @@ public final class BatchPacer {
 
   private static final int MAX_STRETCH = 5;
 
+  /** A transfer waits for three batches, whose agreements slow down with the same pressure. */
+  private static final int INTERVALS_PER_RECEIPT = 6;
+
   /** The shortest gap between this many cuts is about the coordinator's interval. */
   private static final int OBSERVED_CUT_COUNT = 8;
 
@@ -58,6 +61,11 @@ public final class BatchPacer {
   long getMaxIntervalNanos() {
     long baseNanos = getBaseIntervalNanos();
     return Math.max(baseNanos, Math.min(MAX_STRETCH * baseNanos, heartbeatIntervalNanos / 2));
+  }
+
+  /** Returns what the stretched interval adds to a transfer's path. */
+  public long getExtraDelayNanos() {
+    return INTERVALS_PER_RECEIPT * (getIntervalNanos() - getBaseIntervalNanos());
   }
 
   /** Returns how late a batch or a cut may be before it counts against its proposer. */

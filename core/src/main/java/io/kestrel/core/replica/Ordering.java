@@ -296,7 +296,7 @@ final class Ordering {
   }
 
   private long getQuorumDelayNanos() {
-    return agreement.getQuorumDelayNanos();
+    return agreement.getQuorumDelayNanos() + pacer.getExtraDelayNanos();
   }
 
   private @Nullable PublicKey findLeader() {

@@ -73,16 +73,17 @@ public abstract class Attempt implements CallListener {
    * Penalizes the replica if it held the call and then failed it, or stays silent a little longer.
    */
   private void closeOvertaken() {
+    long graceNanos = GRACE_NANOS + link.getExtraDelayNanos();
     if (isOpen()) {
       scheduler.schedule(
-          GRACE_NANOS,
+          graceNanos,
           () -> {
             if (isOpen()) {
               close();
               link.penalize("it did not answer a call that another replica answered");
             }
           });
-    } else if (durationNanos > GRACE_NANOS) {
+    } else if (durationNanos > graceNanos) {
       link.penalize("it delayed and then failed a call that another replica answered");
     }
   }

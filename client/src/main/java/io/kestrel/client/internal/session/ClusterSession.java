@@ -268,6 +268,7 @@ public final class ClusterSession {
 
   void onTick() {
     links.forEach(ReplicaLink::onTick);
+    selector.updateExtraDelay();
     selector.replaceUnavailableVoters();
     updateLinks();
     follower.fetchProofs(clusterId, this::listLinksAhead);

@@ -57,7 +57,7 @@ public final class ReplicaLink implements FrameListener {
   private static final int MAX_PUSH_INTERVAL_MILLIS = 2_500;
 
   // A tick is 100 ms. Silence counts from the last frame, less the excess of the announced interval
-  // over the minimum.
+  // over the minimum, and less the extra delay.
   private static final int UNRESPONSIVE_TICK_COUNT = 6;
   private static final int MISSED_PUSH_TICK_COUNT = 4;
   private static final int STALE_STATE_TICK_COUNT = 15;
@@ -90,6 +90,7 @@ public final class ReplicaLink implements FrameListener {
   private long stateArrivalNanos;
   private int silentTickCount;
   private int excessTickCount;
+  private long extraDelayNanos;
   private int anonymousTickCount;
   private int feedSilentTickCount = UNRESPONSIVE_TICK_COUNT;
   private int reconnectTickCount;
@@ -118,6 +119,19 @@ public final class ReplicaLink implements FrameListener {
     return health;
   }
 
+  /** Returns by how much the cluster's load extends every time limit of this link. */
+  long getExtraDelayNanos() {
+    return extraDelayNanos;
+  }
+
+  void setExtraDelayNanos(long delayNanos) {
+    extraDelayNanos = delayNanos;
+  }
+
+  private int getExtraTickCount() {
+    return (int) (extraDelayNanos / Router.TICK_NANOS);
+  }
+
   /** Returns the state that the replica claims, or null if it is disconnected or silent. */
   public @Nullable ReplicaState getState() {
     return silentTickCount < STALE_STATE_TICK_COUNT ? state : null;
@@ -133,7 +147,7 @@ public final class ReplicaLink implements FrameListener {
    * replica has been silent for a whole tick, it is unresponsive until its next frame.
    */
   public void onOvertaken() {
-    if (silentTickCount + excessTickCount > 1) {
+    if (silentTickCount + excessTickCount > 1 + getExtraTickCount()) {
       silentTickCount = Math.max(silentTickCount, UNRESPONSIVE_TICK_COUNT);
     }
   }
@@ -343,7 +357,7 @@ public final class ReplicaLink implements FrameListener {
     int intervalMillis = Math.min(pushed.getPushIntervalMillis(), MAX_PUSH_INTERVAL_MILLIS);
     int excessMillis =
         Math.max(intervalMillis, MIN_PUSH_INTERVAL_MILLIS) - MIN_PUSH_INTERVAL_MILLIS;
-    excessTickCount = (int) ((excessMillis + Router.TICK_MILLIS - 1) / Router.TICK_MILLIS);
+    excessTickCount = (int) ((excessMillis + Router.TICK_MILLIS - 1) / Router.TICK_MILLIS) + getExtraTickCount();
     silentTickCount = -excessTickCount;
     reconnectTickCount = 0;
     pushHandler.onState(this);

@@ -1,5 +1,6 @@
 package io.kestrel.client.internal.session;
 
+import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayList;
@@ -35,6 +36,12 @@ public final class ReplicaSelector {
   /** Above twice the receipt latency between five continents; a retry still ends within 2 s. */
   private static final long MIN_FAILOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
+  /** The time limits allow for this much of a claimed extra delay as they are. */
+  private static final long INCLUDED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Leaves time for a second attempt within a request's default lifetime. */
+  private static final long MAX_EXTRA_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final long SLOWNESS_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
   private static final int SLOW_WINDOW_LIMIT = 2;
 
@@ -46,6 +53,7 @@ public final class ReplicaSelector {
 
   private int faultTolerance;
   private long referenceLatencyNanos;
+  private long extraDelayNanos;
 
   ReplicaSelector(Scheduler scheduler, RandomGenerator random) {
     this.scheduler = scheduler;
@@ -63,9 +71,24 @@ public final class ReplicaSelector {
     faultTolerance = configuration.getFaultTolerance();
   }
 
+  /**
+   * Extends the time limits by a delay that a correct voter claims. In a cluster that is short of
+   * CPU, every resent request and every change of voter only adds load.
+   */
+  void updateExtraDelay() {
+    long claimedNanos = computeLowerBound(ReplicaSelector::getClaimedDelayNanos);
+    extraDelayNanos = Math.min(Math.max(0, claimedNanos - INCLUDED_DELAY_NANOS), MAX_EXTRA_DELAY_NANOS);
+    links.forEach(link -> link.setExtraDelayNanos(extraDelayNanos));
+  }
+
+  private static long getClaimedDelayNanos(ReplicaLink link) {
+    ReplicaState state = link.getState();
+    return state == null ? 0 : TimeUnit.MILLISECONDS.toNanos(state.getExtraDelayMillis());
+  }
+
   /** Returns how long to wait for a receipt before the request also goes to another voter. */
   public long getFailoverNanos() {
-    return Math.max(MIN_FAILOVER_NANOS, 2 * referenceLatencyNanos);
+    return Math.max(MIN_FAILOVER_NANOS + 2 * extraDelayNanos, 2 * referenceLatencyNanos);
   }
 
   /** Returns the voter for the given attempt of a write, or null if none accepts writes. */
@@ -161,7 +184,7 @@ public final class ReplicaSelector {
             .toArray();
     long typicalNanos =
         means.length == 0 ? 0 : means[Math.max(0, means.length - 1 - faultTolerance)];
-    long limitNanos = typicalNanos + typicalNanos / 4 + SLOWNESS_MARGIN_NANOS;
+    long limitNanos = typicalNanos + typicalNanos / 4 + SLOWNESS_MARGIN_NANOS + extraDelayNanos;
     for (ReplicaLink link : links) {
       if (link.getHealth().countSlowWindows(limitNanos) >= SLOW_WINDOW_LIMIT) {
         link.penalize("its receipts arrive later than those of the other voters");

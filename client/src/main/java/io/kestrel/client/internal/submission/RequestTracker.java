@@ -102,11 +102,15 @@ public final class RequestTracker {
   /** The size of other banks' requests does not delay a bank with few transfers. */
   boolean hasCapacityForSmallRequest(int transferCount) {
     return RequestWindow.computeWeight(transferCount) == 1
-        && window.hasCapacity(requests.size() - expiredRequests.size());
+        && window.hasCapacity(countSendableRequests());
   }
 
   boolean hasCapacity() {
-    return window.hasCapacity(sendableWeight);
+    return window.hasCapacity(countSendableRequests(), sendableWeight);
+  }
+
+  private int countSendableRequests() {
+    return requests.size() - expiredRequests.size();
   }
 
   /**
@@ -218,7 +222,7 @@ public final class RequestTracker {
 
   /** One scan per tick replaces two timers per request. */
   void onTick() {
-    window.resizeIfDue(scheduler.getMonotonicNanos(), sendableWeight);
+    window.resizeIfDue(scheduler.getMonotonicNanos(), countSendableRequests(), sendableWeight);
     ClusterSession home = router.findHomeSession();
     backlogLingerNanos = 0;
     batchIntervalNanos =

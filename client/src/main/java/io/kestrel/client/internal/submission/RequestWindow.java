@@ -22,6 +22,12 @@ final class RequestWindow {
   /** This many transfers cost the replicas about as much as one request's signature. */
   private static final int TRANSFERS_PER_WEIGHT = 32;
 
+  /**
+   * The weight that the smallest window admits: half of a voter's pool. A delay from another cause
+   * than this connection shrinks the window too, and must then only make its requests larger.
+   */
+  private static final int MIN_WINDOW_WEIGHT = 65_536 / TRANSFERS_PER_WEIGHT;
+
   private static final int MAX_UNUSED_FACTOR = 2;
   private static final double GROWTH_FACTOR = 1.25;
   private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
@@ -48,13 +54,17 @@ final class RequestWindow {
     return openRequestCount < maxRequestCount;
   }
 
+  boolean hasCapacity(int openRequestCount, int openWeight) {
+    return hasCapacity(openWeight) || (openRequestCount < MIN_REQUEST_COUNT && openWeight < MIN_WINDOW_WEIGHT);
+  }
+
   void recordOutcome(long latencyNanos, int weight) {
     latencySumNanos += weight * latencyNanos;
     outcomeCount += weight;
   }
 
   /** Resizes the window if a period with outcomes has ended. */
-  void resizeIfDue(long nowNanos, int openRequestCount) {
+  void resizeIfDue(long nowNanos, int openRequestCount, int openWeight) {
     long periodNanos = nowNanos - periodStartNanos;
     if (periodNanos < PERIOD_NANOS || outcomeCount == 0) {
       return;
@@ -71,7 +81,7 @@ final class RequestWindow {
     baseLatencyNanos =
         Math.min(latencyNanos, isSmallest ? MAX_BASE_LATENCY_NANOS : baseLatencyNanos);
     long targetNanos = baseLatencyNanos + MARGIN_NANOS;
-    int growthLimit = Math.max(MAX_UNUSED_FACTOR * openRequestCount, INITIAL_REQUEST_COUNT);
+    int growthLimit = Math.max(MAX_UNUSED_FACTOR * openWeight, INITIAL_REQUEST_COUNT);
     maxRequestCount =
         latencyNanos > targetNanos
             ? Math.max(outcomesPerNano * targetNanos, MIN_REQUEST_COUNT)

@@ -41,13 +41,25 @@ class RequestWindowTest {
     assertThat(window.hasCapacity(10 * RequestWindow.MIN_REQUEST_COUNT)).isTrue();
   }
 
+  @Test
+  void smallestWindowLimitsTheRequestsButAdmitsLargeOnes() {
+    runSeconds(5, 300, 100);
+    runSeconds(5, 2_000, 100);
+    int weight = RequestWindow.computeWeight(200);
+
+    assertThat(window.hasCapacity(255, 255 * weight)).isTrue();
+    assertThat(window.hasCapacity(256, 256)).isFalse();
+    assertThat(window.hasCapacity(64, 64 * RequestWindow.computeWeight(1_024))).isFalse();
+  }
+
   private void runSeconds(int seconds, long latencyMillis, int ratePerSecond) {
     for (int tick = 0; tick < seconds * 10; tick++) {
       nowNanos += TimeUnit.MILLISECONDS.toNanos(100);
       for (int count = 0; count < ratePerSecond / 10; count++) {
         window.recordOutcome(TimeUnit.MILLISECONDS.toNanos(latencyMillis), 1);
       }
-      window.resizeIfDue(nowNanos, (int) (ratePerSecond * latencyMillis / 1_000));
+      int openCount = (int) (ratePerSecond * latencyMillis / 1_000);
+window.resizeIfDue(nowNanos, openCount, openCount);
     }
   }
 }

@@ -141,6 +141,7 @@ public final class ExecutedState {
             .setMoveCount(ledger.getMoveCount())
             .setDraining(draining)
             .setBatchIntervalMillis((int) TimeUnit.NANOSECONDS.toMillis(pacer.getIntervalNanos()))
+.setExtraDelayMillis((int) TimeUnit.NANOSECONDS.toMillis(availability.getExtraDelayNanos()))
             .setLedgerSize(getSize())
             .setExecutedTimeMillis(getExecutedTimeMillis(getClusterId()))
             .setNetworkEpoch(ledger.getTopology().networkEpoch());
