@@ -37,7 +37,13 @@ public final class BalanceIndexer {
   private long demandEndNanos = Long.MIN_VALUE;
   private long periodEndNanos = Long.MIN_VALUE;
   private long periodStartSize = Long.MAX_VALUE;
-  private boolean isDeferring;
+
+  /**
+   * Where indexing pauses until the next period. A stall looks like a low rate, and all replicas
+   * would otherwise index their whole lag just when CPU is shortest.
+   */
+  private long periodMaxIndexedSize = Long.MAX_VALUE;
+
   private boolean isUpdating;
 
   /** True during the replay of the log, and while the next entry awaits a backfill. */
@@ -68,27 +74,31 @@ public final class BalanceIndexer {
       demandEndNanos = nowNanos + DEMAND_NANOS;
     }
     if (nowNanos >= periodEndNanos) {
-      isDeferring =
-          store.getSize() - periodStartSize > DEFERRAL_ENTRIES_PER_SECOND / intervalStretch;
+      long maxEntryCount = (long) (DEFERRAL_ENTRIES_PER_SECOND / intervalStretch);
+      if (store.getSize() - periodStartSize > maxEntryCount) {
+        periodMaxIndexedSize = 0;
+      } else {
+        periodMaxIndexedSize = intervalStretch > 1 ? index.getIndexedSize() + maxEntryCount : Long.MAX_VALUE;
+      }
       periodStartSize = store.getSize();
       periodEndNanos = nowNanos + RATE_PERIOD_NANOS;
     }
-    isDeferring &= nowNanos >= demandEndNanos;
+    if (nowNanos < demandEndNanos) {
+      periodMaxIndexedSize = Long.MAX_VALUE;
+    }
     awaitsTick = false;
     startUpdate();
   }
 
   public void startUpdate() {
-    if (isUpdating
-        || awaitsTick
-        || store.getSize() - index.getIndexedSize()
-            < (isDeferring ? MAX_DEFERRED_ENTRY_COUNT : MIN_LAG_ENTRY_COUNT)) {
+    long maxIndexedSize = periodMaxIndexedSize;
+    if (isUpdating || awaitsTick || !isPageDue(maxIndexedSize)) {
       return;
     }
     isUpdating = true;
     workers.submit(
         Workers.Pool.MAINTENANCE,
-        this::indexPages,
+        () -> indexPages(maxIndexedSize),
         hasAdvanced -> {
           isUpdating = false;
           awaitsTick = !hasAdvanced;
@@ -96,13 +106,19 @@ public final class BalanceIndexer {
         });
   }
 
+  /** Thread-safe. */
+  private boolean isPageDue(long maxIndexedSize) {
+    long indexedSize = index.getIndexedSize();
+    return store.getSize() - indexedSize >= (indexedSize < maxIndexedSize ? MIN_LAG_ENTRY_COUNT : MAX_DEFERRED_ENTRY_COUNT);
+  }
+
   /** Runs on a worker, and returns false if the next entry is not stored. */
-  private boolean indexPages() {
+  private boolean indexPages(long maxIndexedSize) {
     boolean hasAdvanced = index.indexEntries();
     for (int pageCount = 1;
         hasAdvanced
             && pageCount < MAX_PAGE_COUNT_PER_TASK
-            && store.getSize() - index.getIndexedSize() >= MIN_LAG_ENTRY_COUNT;
+            && isPageDue(maxIndexedSize);
         pageCount++) {
       hasAdvanced = index.indexEntries();
     }

@@ -16,6 +16,7 @@ class BalanceIndexerTest implements Workers {
   private static final int HIGH_RATE = 2 * BalanceIndexer.DEFERRAL_ENTRIES_PER_SECOND;
 
   private double intervalStretch = 1;
+  private long pageEntryCount = Long.MAX_VALUE;
   private long nowNanos;
   private long ledgerSize;
   private long indexedSize;
@@ -55,6 +56,19 @@ class BalanceIndexerTest implements Workers {
   }
 
   @Test
+  void stallUnderCpuPressureDoesNotReleaseTheWholeLag() {
+    intervalStretch = 5;
+    pageEntryCount = 2_000;
+    assertThat(measureLagAfterSecond(0)).isZero();
+    assertThat(measureLagAfterSecond(1_000_000)).isEqualTo(1_000_000);
+
+    assertThat(measureLagAfterSecond(0)).isEqualTo(980_000);
+
+    intervalStretch = 1;
+    assertThat(measureLagAfterSecond(0)).isLessThanOrEqualTo(pageEntryCount);
+  }
+
+  @Test
   void boundsItsLag() {
     assertThat(measureLagAfterSecond(0)).isZero();
     assertThat(measureLagAfterSecond(BalanceIndexer.MAX_DEFERRED_ENTRY_COUNT)).isZero();
@@ -76,7 +90,7 @@ class BalanceIndexerTest implements Workers {
     if (!methodName.equals("indexEntries")) {
       return indexedSize;
     }
-    indexedSize = ledgerSize;
+    indexedSize += Math.min(ledgerSize - indexedSize, pageEntryCount);
     return true;
   }
 
