@@ -3,6 +3,7 @@ package io.kestrel.core.failover;
 import io.kestrel.consensus.LeaderTimeouts;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.merge.MergePlan;
+import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.proposal.BatchBuilder;
 import io.kestrel.core.proposal.EpochChangeRules;
 import io.kestrel.core.proposal.LeaderObserver;
@@ -34,6 +35,7 @@ public final class LeaderMonitor implements LeaderObserver {
   private static final double MIN_RATE_BEHIND_CLOCKS = 0.95;
 
   private final BatchBuilder builder;
+  private final RequestPool requests;
   private final EpochChangeRules epochChanges;
   private final ReplicaSettings settings;
   private final Scheduler scheduler;
@@ -55,10 +57,12 @@ public final class LeaderMonitor implements LeaderObserver {
 
   public LeaderMonitor(
       BatchBuilder builder,
+      RequestPool requests,
       EpochChangeRules epochChanges,
       ReplicaSettings settings,
       Scheduler scheduler) {
     this.builder = builder;
+    this.requests = requests;
     this.epochChanges = epochChanges;
     this.settings = settings;
     this.scheduler = scheduler;
@@ -97,6 +101,9 @@ public final class LeaderMonitor implements LeaderObserver {
     if (builtAfterNanos - omissionLimitNanos - builder.getFullImportIntervalNanos()
         > Math.max(expectedImportsNanos, leaderStartNanos)) {
       return "it leaves out imports " + expectedImports;
+    }
+    if (requests.takeWindowViolation()) {
+      return "it ignores the back-pressure windows";
     }
     if (isPersistentlySlow(
         Math.max(Math.min(recordNanos, urgentSinceNanos), lastBatchNanos), timeouts)) {

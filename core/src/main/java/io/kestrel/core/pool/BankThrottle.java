@@ -26,6 +26,14 @@ final class BankThrottle {
   /** A follower allows for a leader whose windows are smaller than its own by this factor. */
   private static final double FOLLOWER_TOLERANCE = 1.5;
 
+  /**
+   * A batch beyond this multiple of a voter's windows is excessive, whatever the leader measured.
+   */
+  private static final int EXCESS_FACTOR = 3;
+
+  /** A correct leader has seen the same delays this long after its first excessive batch. */
+  private static final long EXCESS_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   /** Exceeds the time for which the pool keeps a request. */
   private static final long THROTTLE_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -36,6 +44,10 @@ final class BankThrottle {
   private final TrafficShare trafficShare = new TrafficShare();
   private Usage unordered = new Usage();
   private int coordinatorId = -1;
+
+  // The current leader's latest run of excessive batches; the times are equal outside a run.
+  private long firstExcessNanos = Long.MIN_VALUE;
+  private long lastExcessNanos = Long.MIN_VALUE;
 
   // The own requests in the cut that is executing, and when the newest of them were certified.
   private long cutBytes;
@@ -110,11 +122,50 @@ final class BankThrottle {
       return;
     }
     Usage usage = new Usage();
+    long windowBytes = computeCongestionWindowBytes();
     for (MarkedRequest marked : payload.requests()) {
+      if (isExcessive(marked.request().getHeader().bankId(), usage, windowBytes)) {
+        recordExcess(scheduler.getMonotonicNanos());
+      }
       usage.addRequest(marked.request());
     }
     batches.addLast(new UnorderedBatch(height, scheduler.getMonotonicNanos(), usage));
     usage.bytesByBankId.forEach(unordered::addBytes);
+  }
+
+  /**
+   * Returns whether the leader has gone on certifying excessive batches, once for each run of them.
+   *
+   * @param toleranceNanos how much earlier than this replica the leader may execute a cut
+   */
+  boolean takeViolation(long toleranceNanos) {
+    boolean isViolated = lastExcessNanos - firstExcessNanos > EXCESS_GRACE_NANOS + toleranceNanos;
+    if (isViolated) {
+      clearExcess();
+    }
+    return isViolated;
+  }
+
+  void clearExcess() {
+    firstExcessNanos = Long.MIN_VALUE;
+    lastExcessNanos = Long.MIN_VALUE;
+  }
+
+  private void recordExcess(long nowNanos) {
+    if (nowNanos > lastExcessNanos + THROTTLE_RETENTION_NANOS) {
+      firstExcessNanos = nowNanos;
+    }
+    lastExcessNanos = nowNanos;
+  }
+
+  private boolean isExcessive(int bankId, Usage selected, long congestionWindowBytes) {
+    long totalBytes = (unordered.totalBytes + selected.totalBytes) / EXCESS_FACTOR;
+    return totalBytes >= Math.min(congestionWindowBytes, window.getChainWindowBytes())
+        && exceedsShare(
+            (unordered.getBankBytes(bankId) + selected.getBankBytes(bankId)) / EXCESS_FACTOR,
+            totalBytes,
+            Math.max(unordered.bytesByBankId.size(), selected.bytesByBankId.size()),
+            congestionWindowBytes);
   }
 
   /** Records an executed batch of any chain. */

@@ -307,8 +307,16 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     return oldestNanos;
   }
 
+  /**
+   * Returns whether the leader has ignored the back-pressure windows since the last true result.
+   */
+  public boolean takeWindowViolation() {
+    return throttle.takeViolation(router.getWaitToleranceNanos());
+  }
+
   /** Hands the requests that clients gave to this replica to a new leader. */
   public void onLeaderChanged() {
+    throttle.clearExcess();
     onChecked(deferredChecks.startAllChecks());
     List<PendingRequest> submitted = new ArrayList<>(table.getAll());
     submitted.removeIf(pending -> !pending.isSubmittedHere() || !isProposable(pending));

@@ -1,6 +1,5 @@
 package io.kestrel.core.proposal;
 
-import java.util.function.BooleanSupplier;
 import io.kestrel.consensus.ChainTip;
 import io.kestrel.core.acceptance.AcceptanceGate;
 import io.kestrel.core.chain.Chain;
@@ -28,6 +27,7 @@ import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,7 +90,7 @@ public final class BatchBuilder {
       ReadBarriers readBarriers,
       EpochChangeRules epochChanges,
       ClusterClock clock,
- BooleanSupplier installationPending,
+      BooleanSupplier installationPending,
       ReplicaSettings settings,
       Environment environment) {
     this.chains = chains;

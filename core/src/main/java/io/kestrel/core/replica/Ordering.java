@@ -81,7 +81,8 @@ final class Ordering {
       TransferIdIndex idIndex,
       IndexCoverage coverage,
       ReadinessPool readiness,
-      BooleanSupplier endedKeysErased, BooleanSupplier installationPending) {
+      BooleanSupplier endedKeysErased,
+      BooleanSupplier installationPending) {
     this.signing = signing;
     this.settings = settings;
     this.environment = environment;
@@ -213,7 +214,8 @@ final class Ordering {
         environment);
   }
 
-  private LocalAgreement createAgreement(BatchFetcher fetcher, IndexCoverage coverage, BooleanSupplier installationPending) {
+  private LocalAgreement createAgreement(
+      BatchFetcher fetcher, IndexCoverage coverage, BooleanSupplier installationPending) {
     BatchBuilder builder =
         new BatchBuilder(
             state.chains,
@@ -256,7 +258,7 @@ final class Ordering {
         builder,
         validator,
         acceptanceGate,
-        new LeaderMonitor(builder, epochChanges, settings, environment.scheduler()),
+        new LeaderMonitor(builder, requests, epochChanges, settings, environment.scheduler()),
         epochKeys,
         evidence,
         state.budgets,

@@ -149,7 +149,8 @@ public final class Replica {
             sync.getIdIndex(),
             sync.getIndexCoverage(),
             readiness,
-            membership::areEndedKeysErased, sync::isSnapshotInstallationPending);
+            membership::areEndedKeysErased,
+            sync::isSnapshotInstallationPending);
     api = new ClientService(signing, createApiBackend(signing, identityKey), storage, environment);
     divergence =
         new DivergenceMonitor(

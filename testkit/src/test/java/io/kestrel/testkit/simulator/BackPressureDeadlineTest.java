@@ -14,6 +14,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.commons.support.ReflectionSupport;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -67,14 +68,12 @@ class BackPressureDeadlineTest {
     overloadDelaysOnlyItsSource(SINGAPORE);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "voters do not enforce the windows",
-      withExceptions = AssertionError.class)
-  void overloadDelaysOnlyItsSourceAlthoughTheLeaderIgnoresTheWindows()
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2})
+  void overloadDelaysOnlyItsSourceAlthoughTheLeaderIgnoresTheWindows(long seed)
       throws ReflectiveOperationException {
-    startNetwork(SINGAPORE);
-    Replica leader = simulation.findLeader(SINGAPORE).getReplica();
+    startNetwork(seed);
+    Replica leader = simulation.findLeader((int) (seed % REGION_COUNT)).getReplica();
     Object throttle = ReviewScenario.readField(leader, "ordering", "requests", "throttle");
     Method clearBatches = throttle.getClass().getDeclaredMethod("clearBatches");
     leader.addChainListener((_, _, _) -> ReflectionSupport.invokeMethod(clearBatches, throttle));
@@ -85,6 +84,15 @@ class BackPressureDeadlineTest {
     submitTransfers(OVERLOAD_PER_SECOND, 0.8);
 
     assertThat(otherLatency.awaitMaxMillis()).isLessThan(500);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no sender sees the queue of a region that no commit waits for",
+      withExceptions = AssertionError.class)
+  void everyRegionRecoversAtOnceFromALeaderThatIgnoredTheWindows()
+      throws ReflectiveOperationException {
+    overloadDelaysOnlyItsSourceAlthoughTheLeaderIgnoresTheWindows(3);
   }
 
   @Test

@@ -357,7 +357,8 @@ public final class ReplicaLink implements FrameListener {
     int intervalMillis = Math.min(pushed.getPushIntervalMillis(), MAX_PUSH_INTERVAL_MILLIS);
     int excessMillis =
         Math.max(intervalMillis, MIN_PUSH_INTERVAL_MILLIS) - MIN_PUSH_INTERVAL_MILLIS;
-    excessTickCount = (int) ((excessMillis + Router.TICK_MILLIS - 1) / Router.TICK_MILLIS) + getExtraTickCount();
+    excessTickCount =
+        (int) ((excessMillis + Router.TICK_MILLIS - 1) / Router.TICK_MILLIS) + getExtraTickCount();
     silentTickCount = -excessTickCount;
     reconnectTickCount = 0;
     pushHandler.onState(this);

@@ -77,7 +77,8 @@ public final class ReplicaSelector {
    */
   void updateExtraDelay() {
     long claimedNanos = computeLowerBound(ReplicaSelector::getClaimedDelayNanos);
-    extraDelayNanos = Math.min(Math.max(0, claimedNanos - INCLUDED_DELAY_NANOS), MAX_EXTRA_DELAY_NANOS);
+    extraDelayNanos =
+        Math.min(Math.max(0, claimedNanos - INCLUDED_DELAY_NANOS), MAX_EXTRA_DELAY_NANOS);
     links.forEach(link -> link.setExtraDelayNanos(extraDelayNanos));
   }
 

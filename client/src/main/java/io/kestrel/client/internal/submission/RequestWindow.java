@@ -55,7 +55,8 @@ final class RequestWindow {
   }
 
   boolean hasCapacity(int openRequestCount, int openWeight) {
-    return hasCapacity(openWeight) || (openRequestCount < MIN_REQUEST_COUNT && openWeight < MIN_WINDOW_WEIGHT);
+    return hasCapacity(openWeight)
+        || (openRequestCount < MIN_REQUEST_COUNT && openWeight < MIN_WINDOW_WEIGHT);
   }
 
   void recordOutcome(long latencyNanos, int weight) {

@@ -59,7 +59,7 @@ class RequestWindowTest {
         window.recordOutcome(TimeUnit.MILLISECONDS.toNanos(latencyMillis), 1);
       }
       int openCount = (int) (ratePerSecond * latencyMillis / 1_000);
-window.resizeIfDue(nowNanos, openCount, openCount);
+      window.resizeIfDue(nowNanos, openCount, openCount);
     }
   }
 }

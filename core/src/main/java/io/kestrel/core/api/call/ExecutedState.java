@@ -141,7 +141,8 @@ public final class ExecutedState {
             .setMoveCount(ledger.getMoveCount())
             .setDraining(draining)
             .setBatchIntervalMillis((int) TimeUnit.NANOSECONDS.toMillis(pacer.getIntervalNanos()))
-.setExtraDelayMillis((int) TimeUnit.NANOSECONDS.toMillis(availability.getExtraDelayNanos()))
+            .setExtraDelayMillis(
+                (int) TimeUnit.NANOSECONDS.toMillis(availability.getExtraDelayNanos()))
             .setLedgerSize(getSize())
             .setExecutedTimeMillis(getExecutedTimeMillis(getClusterId()))
             .setNetworkEpoch(ledger.getTopology().networkEpoch());

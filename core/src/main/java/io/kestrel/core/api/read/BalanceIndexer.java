@@ -78,7 +78,8 @@ public final class BalanceIndexer {
       if (store.getSize() - periodStartSize > maxEntryCount) {
         periodMaxIndexedSize = 0;
       } else {
-        periodMaxIndexedSize = intervalStretch > 1 ? index.getIndexedSize() + maxEntryCount : Long.MAX_VALUE;
+        periodMaxIndexedSize =
+            intervalStretch > 1 ? index.getIndexedSize() + maxEntryCount : Long.MAX_VALUE;
       }
       periodStartSize = store.getSize();
       periodEndNanos = nowNanos + RATE_PERIOD_NANOS;
@@ -109,16 +110,15 @@ public final class BalanceIndexer {
   /** Thread-safe. */
   private boolean isPageDue(long maxIndexedSize) {
     long indexedSize = index.getIndexedSize();
-    return store.getSize() - indexedSize >= (indexedSize < maxIndexedSize ? MIN_LAG_ENTRY_COUNT : MAX_DEFERRED_ENTRY_COUNT);
+    return store.getSize() - indexedSize
+        >= (indexedSize < maxIndexedSize ? MIN_LAG_ENTRY_COUNT : MAX_DEFERRED_ENTRY_COUNT);
   }
 
   /** Runs on a worker, and returns false if the next entry is not stored. */
   private boolean indexPages(long maxIndexedSize) {
     boolean hasAdvanced = index.indexEntries();
     for (int pageCount = 1;
-        hasAdvanced
-            && pageCount < MAX_PAGE_COUNT_PER_TASK
-            && isPageDue(maxIndexedSize);
+        hasAdvanced && pageCount < MAX_PAGE_COUNT_PER_TASK && isPageDue(maxIndexedSize);
         pageCount++) {
       hasAdvanced = index.indexEntries();
     }
