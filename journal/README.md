@@ -401,7 +401,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The independent checker crashed on a workload without a name](bugs/checker-needs-optional-keys.md)
 - [The ledger of an empty feed page was not saved](bugs/feed-end-not-saved.md)
 - [The limit on all send queues disconnects healthy peers](bugs/queue-limit-drops-healthy-peers.md)
-- [The memory limits do not shrink with the heap (open)](bugs/limits-exceed-small-heap.md)
+- [The memory limits exceed a small heap (open)](bugs/limits-exceed-small-heap.md)
 - [The memory limits together exceed the default heap](bugs/limits-exceed-default-heap.md)
 - [The rejection of a resend did not name its payment by 0.1.0](bugs/conflict-hides-first-release-payment.md)
 - [The replacement of a failed transaction gets the advice to remove it](bugs/failed-candidate-advice.md)

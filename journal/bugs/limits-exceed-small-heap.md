@@ -1,12 +1,19 @@
-# The memory limits do not shrink with the heap (open)
+# The memory limits exceed a small heap (open)
 
 **Found by** a model-run [listing of all buffers](limits-exceed-default-heap.md). No run has filled them all at once.
 
-**Symptom.** The limits sum to 2,220 MiB, but the manual told operators to provide 1 GiB. A replica whose heap is exhausted exits.
+**Symptom.** The limits summed to 2,220 MiB on every machine, but the manual told operators to provide 1 GiB. A replica whose heap is exhausted exits.
 
-**Cause.** The limits are constants.
+**Cause.** The limits were constants.
 
-**Fix.** None in the code. [Sizing](../../docs/sizing.md) now requires 4 GiB. Scaling the limits cannot reach 1 GiB: the ledger and an idle replica alone may take 569 MiB, which exceeds that machine's old generation.
-The size of the state and of a message must also be the same on all replicas.
+**Partial fix.** `MemoryBudget` scales 700 MiB of them down to a quarter, so all fit a machine of 3 GiB. A replica with less logs `heap_too_small`.
+It still starts: ordinary loads need under 1 GiB, and a refusal would turn an upgrade into an outage.
 
-**Tests.** `MemoryLimitsTest` reads the required memory from the manual, and failed with 1 GiB. `allLimitsTogetherFitTheDefaultHeapOfAMachineOf1Gibibyte` is expected to fail.
+**What remains.** About 1,540 MiB do not scale.
+
+- The ledger and an idle replica may take 569 MiB, which exceeds the old generation of a machine of 1 GiB.
+- Each of 11 faulty voters can hold 51 MiB of incomplete messages, datagrams and commands. The size of a message and the datagram window must be equal on all replicas.
+  Reaching 2 GiB needs one total for these buffers, with eviction of the largest holder.
+- The requests that wait for receipts keep their total. A quarter of it equals one bank's quota, so that bank could starve all others.
+
+**Tests.** `MemoryLimitsTest` sums the limits inside JVMs of 3 to 4 GiB, and is expected to fail for 1 GiB. `ApiMemoryTest` fills the sessions of a small heap.

@@ -1,5 +1,6 @@
 package io.kestrel.server;
 
+import io.kestrel.core.runtime.MemoryBudget;
 import io.kestrel.core.divergence.Repair;
 import io.kestrel.core.divergence.RepairRequired;
 import io.kestrel.ledger.UnsupportedRulesException;
@@ -41,6 +42,10 @@ public final class ReplicaProcess {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltOnFailure(failure));
     Runtime.getRuntime().addShutdownHook(new Thread(this::shutDown, "shutdown"));
     HeapLimiter.install();
+    long maxHeapBytes = Runtime.getRuntime().maxMemory();
+    if (maxHeapBytes < MemoryBudget.MIN_HEAP_BYTES) {
+      log.recordRejection("heap_too_small", "maxHeapBytes=%d, expected at least %d; faulty peers and clients together can exhaust this heap", maxHeapBytes, MemoryBudget.MIN_HEAP_BYTES);
+    }
   }
 
   public EventLog getLog() {

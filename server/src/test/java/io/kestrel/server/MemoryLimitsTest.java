@@ -2,6 +2,7 @@ package io.kestrel.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.core.runtime.MemoryBudget;
 import io.kestrel.core.pool.StateCapacity;
 import io.kestrel.storage.StorageSettings;
 import java.io.IOException;
@@ -37,7 +38,8 @@ class MemoryLimitsTest {
   /** A virtual machine reports somewhat less memory than it is sold with. */
   private static final long REPORTED_BYTES_PER_GIBIBYTE = (3_850L << 20) / 4;
 
-  private record Heap(long maxBytes, long oldGenerationBytes) {}
+  /** The heap of a JVM, and the sums of the limits that apply in it. */
+  private record Heap(long maxBytes, long oldGenerationBytes, long clientBytes, long peerBytes, long bufferBytes) {}
 
   @Test
   void allLimitsTogetherFitTheDefaultHeapOfTheDocumentedMachine() throws Exception {
@@ -47,35 +49,42 @@ class MemoryLimitsTest {
     assertThat(documented.find()).isTrue();
     long machineBytes = Integer.parseInt(documented.group(1)) * REPORTED_BYTES_PER_GIBIBYTE;
     Heap heap = measureDefaultHeap(machineBytes);
-    long totalBytes = sumClientBytes() + sumPeerBytes() + sumLedgerBytes(heap);
+    long totalBytes = heap.clientBytes() + heap.peerBytes() + sumLedgerBytes(heap);
 
-    assertThat(totalBytes).isLessThan(heap.oldGenerationBytes());
-    assertThat(
-            heap.maxBytes()
-                + NATIVE_BYTES
-                + readLimit("server.api.ConnectionLimiter.MAX_BUFFER_BYTES"))
-        .isLessThan(machineBytes);
+    assertLimitsFit(machineBytes);
+    assertThat(new MemoryBudget(heap.maxBytes()).scaleLimit(20_000)).isEqualTo(20_000);
     assertThat(Files.readString(Path.of("../docs/memory-limits.md")))
         .contains(
             String.format(
                 Locale.ROOT,
                 "| %,d | %,d | %,d | %,d | %,d |",
-                sumClientBytes() >> 20,
-                sumPeerBytes() >> 20,
+                heap.clientBytes() >> 20,
+                heap.peerBytes() >> 20,
                 sumLedgerBytes(heap) >> 20,
                 totalBytes >> 20,
                 heap.oldGenerationBytes() >> 20));
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {3, 3.25, 3.5, 3.75})
+  void limitsShrinkToFitASmallerMachine(double machineGibibytes) throws Exception {
+    assertLimitsFit((long) (machineGibibytes * REPORTED_BYTES_PER_GIBIBYTE));
+  }
+
   @Test
   @ExpectedToFail(
-      value = "the limits do not shrink with the heap",
+      value = "the ledger state and the limits that the protocol sets exceed this heap",
       withExceptions = AssertionError.class)
   void allLimitsTogetherFitTheDefaultHeapOfAMachineOf1Gibibyte() throws Exception {
-    Heap heap = measureDefaultHeap(REPORTED_BYTES_PER_GIBIBYTE);
+    assertLimitsFit(REPORTED_BYTES_PER_GIBIBYTE);
+  }
 
-    assertThat(sumClientBytes() + sumPeerBytes() + sumLedgerBytes(heap))
+  private static void assertLimitsFit(long machineBytes) throws Exception {
+    Heap heap = measureDefaultHeap(machineBytes);
+
+    assertThat(heap.clientBytes() + heap.peerBytes() + sumLedgerBytes(heap))
         .isLessThan(heap.oldGenerationBytes());
+    assertThat(heap.maxBytes() + NATIVE_BYTES + heap.bufferBytes()).isLessThan(machineBytes);
   }
 
   @ParameterizedTest
@@ -87,10 +96,10 @@ class MemoryLimitsTest {
 
   private static long sumClientBytes() throws ReflectiveOperationException {
     return readLimit("server.api.ConnectionLimiter.MAX_BUFFER_BYTES")
-        + readLimit("core.api.SessionTable.MAX_SESSION_COUNT") * SESSION_BYTES
-        + readLimit("core.api.SessionTable.MAX_UNSENT_RANGE_COUNT") * TABLE_ROW_BYTES
+        + readScaledLimit("core.api.SessionTable.MAX_SESSION_COUNT") * SESSION_BYTES
+        + readScaledLimit("core.api.SessionTable.MAX_UNSENT_RANGE_COUNT") * TABLE_ROW_BYTES
         + readLimit("server.api.SessionEventQueue.CAPACITY_BYTES")
-        + readLimit("core.api.call.CallMemory.MAX_HELD_BYTES")
+        + readScaledLimit("core.api.call.CallMemory.MAX_HELD_BYTES")
         + readLimit("core.api.submission.Submissions.MAX_WAITING_BYTES")
         + readLimit("core.api.submission.Submissions.MAX_WAITING_TRANSFER_COUNT") * TABLE_ROW_BYTES
         + readLimit("core.pool.PendingRequestTable.MAX_TRANSFER_COUNT") * POOLED_TRANSFER_BYTES;
@@ -140,6 +149,11 @@ class MemoryLimitsTest {
     return ((Number) readConstant(name)).longValue();
   }
 
+  /** The core scales its limits per replica, since a simulation has many in one JVM. */
+  private static long readScaledLimit(String name) throws ReflectiveOperationException {
+    return new MemoryBudget(Runtime.getRuntime().maxMemory()).scaleLimit((int) readLimit(name));
+  }
+
   private static long readTransportLimit(String methodName) throws ReflectiveOperationException {
     Object limits = readConstant("server.transport.TransportLimits.DEFAULT");
     Method method = limits.getClass().getDeclaredMethod(methodName);
@@ -167,14 +181,18 @@ class MemoryLimitsTest {
         new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.DISCARD).start();
     List<String> output = process.inputReader().lines().toList();
     assertThat(process.waitFor()).as("%s", output).isZero();
-    return new Heap(Long.parseLong(output.getFirst()), Long.parseLong(output.getLast()));
+    long[] sizes = output.stream().mapToLong(Long::parseLong).toArray();
+    return new Heap(sizes[0], sizes[1], sizes[2], sizes[3], sizes[4]);
   }
 
-  /** Prints the maximum sizes of the heap and of its old generation. */
-  public static void main(String[] arguments) {
+  /** Prints the components of this JVM's {@link Heap}. */
+  public static void main(String[] arguments) throws ReflectiveOperationException {
     System.out.println(Runtime.getRuntime().maxMemory());
     ManagementFactory.getMemoryPoolMXBeans().stream()
         .filter(pool -> pool.getName().contains("Old"))
         .forEach(pool -> System.out.println(pool.getUsage().getMax()));
+    System.out.println(sumClientBytes());
+    System.out.println(sumPeerBytes());
+    System.out.println(readLimit("server.api.ConnectionLimiter.MAX_BUFFER_BYTES"));
   }
 }

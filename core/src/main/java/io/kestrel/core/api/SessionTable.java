@@ -1,5 +1,6 @@
 package io.kestrel.core.api;
 
+import io.kestrel.core.runtime.MemoryBudget;
 import io.kestrel.core.api.call.CallMemory;
 import io.kestrel.core.api.call.FrameSink;
 import io.kestrel.core.api.call.Outbox;
@@ -46,7 +47,9 @@ final class SessionTable {
   private final HolderTable<ClientSession> holders = new HolderTable<>();
   private final TokenBucket anonymousWastedCallBudget;
   private final StatePusher statePusher;
-  private final CallMemory callMemory = new CallMemory();
+  private final CallMemory callMemory;
+  private final int maxSessionCount;
+  private final int maxUnsentRangeCount;
   private @Nullable String closeReason;
 
   /** Only a key that the ledger lists adds one, so the ledger's registry bounds their number. */
@@ -65,6 +68,10 @@ final class SessionTable {
     this.certifier = certifier;
     this.store = store;
     this.environment = environment;
+    MemoryBudget budget = new MemoryBudget(environment.workers().getMaxHeapBytes());
+    this.callMemory = new CallMemory(budget);
+    this.maxSessionCount = budget.scaleLimit(MAX_SESSION_COUNT);
+    this.maxUnsentRangeCount = budget.scaleLimit(MAX_UNSENT_RANGE_COUNT);
     this.anonymousWastedCallBudget = Principal.createWastedCallBudget(environment.scheduler());
     this.statePusher = new StatePusher(router.state(), environment, sessions, this::removeSession);
   }
@@ -84,8 +91,8 @@ final class SessionTable {
       session.outbox.closeWithFailure(ErrorCode.CATCHING_UP, closeReason);
       return new TransportHandle(session);
     }
-    if (sessions.size() == MAX_SESSION_COUNT) {
-      evictSession(holders.selectByCount(), "sessions", MAX_SESSION_COUNT);
+    if (sessions.size() == maxSessionCount) {
+      evictSession(holders.selectByCount(), "sessions", maxSessionCount);
     }
     sessions.add(session);
     updateHolder(session);
@@ -133,9 +140,9 @@ final class SessionTable {
   void onTick(boolean hasStateChanged) {
     ClientSession largest;
     while ((largest =
-            holders.selectBySize(ClientSession::getUnsentRangeCount, MAX_UNSENT_RANGE_COUNT))
+            holders.selectBySize(ClientSession::getUnsentRangeCount, maxUnsentRangeCount))
         != null) {
-      evictSession(largest, "unsent ranges", MAX_UNSENT_RANGE_COUNT);
+      evictSession(largest, "unsent ranges", maxUnsentRangeCount);
     }
     statePusher.onTick(hasStateChanged);
   }

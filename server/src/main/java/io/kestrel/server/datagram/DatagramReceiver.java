@@ -1,5 +1,6 @@
 package io.kestrel.server.datagram;
 
+import io.kestrel.core.runtime.MemoryBudget;
 import io.kestrel.core.runtime.TokenBucket;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.codec.DecodeException;
@@ -28,8 +29,8 @@ public final class DatagramReceiver {
   /** The same for 0.1% loss at 70 Mbit/s and a round trip of 250 ms, with a margin. */
   private static final int MAX_TUNNEL_EQUATIONS_PER_SECOND = 2_400;
 
-  /** About 42 MB. */
-  private static final int MAX_TOTAL_FRAGMENT_COUNT = 3 * MessageAssembler.MAX_FRAGMENT_COUNT;
+  /** Up to 42 MB. */
+  private static final int MAX_TOTAL_FRAGMENT_COUNT = MessageAssembler.MAX_FRAGMENT_COUNT + new MemoryBudget(Runtime.getRuntime().maxMemory()).scaleLimit(2 * MessageAssembler.MAX_FRAGMENT_COUNT);
 
   private final PathType pathType;
   private final Scheduler scheduler;

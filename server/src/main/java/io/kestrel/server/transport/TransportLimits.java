@@ -1,5 +1,6 @@
 package io.kestrel.server.transport;
 
+import io.kestrel.core.runtime.MemoryBudget;
 import io.kestrel.core.runtime.Network;
 
 /**
@@ -38,7 +39,7 @@ record TransportLimits(
           3,
           12,
           240,
-          4 * Network.MAX_MESSAGE_BYTES,
+          Network.MAX_MESSAGE_BYTES + new MemoryBudget(Runtime.getRuntime().maxMemory()).scaleLimit(3 * Network.MAX_MESSAGE_BYTES),
           16,
           Network.MAX_UNKNOWN_PEER_MESSAGE_BYTES);
 

@@ -2,6 +2,7 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import io.kestrel.client.AccountStatement;
 import io.kestrel.client.BankClient;
@@ -143,19 +144,7 @@ final class ApiMemoryTest extends ApiScenario {
 
   @Test
   void votersWithUnequalHeapsOrderACommandThatOneOfThemAdmitted() {
-    for (SimulatedReplica voter : simulation.getReplicas(REMOTE).subList(0, 2)) {
-      voter.setHooks(
-          new ServerHooks() {
-            @Override
-            public Environment decorateEnvironment(
-                Environment environment, ReplicaStorage storage) {
-              return withoutHeap(environment);
-            }
-          });
-      voter.kill();
-      voter.start();
-      simulation.runFor(Duration.ofSeconds(5));
-    }
+    simulation.getReplicas(REMOTE).subList(0, 2).forEach(this::restartWithoutHeap);
     long suspicionCount = simulation.getLog().getCount("leader_suspected");
 
     connect(REMOTE, 3)
@@ -167,6 +156,30 @@ final class ApiMemoryTest extends ApiScenario {
 
     assertThat(simulation.getLog().getCount("leader_suspected")).isEqualTo(suspicionCount);
     assertThat(simulation.getNewestLedger().findAccount(1_000)).isNotNull();
+  }
+
+  @Test
+  void smallHeapKeepsAQuarterOfTheSessions() {
+    restartWithoutHeap(simulation.getReplicas(REMOTE).get(1));
+    List<FrameClient> sessions = Stream.generate(() -> connect(REMOTE, 1)).limit(5_010).toList();
+    simulation.runFor(Duration.ofSeconds(1));
+
+    // The scenario already has one session at this replica.
+    assertThat(sessions.stream().filter(session -> !session.isClosed()).count()).isEqualTo(4_999);
+  }
+
+  private void restartWithoutHeap(SimulatedReplica voter) {
+      voter.setHooks(
+          new ServerHooks() {
+            @Override
+            public Environment decorateEnvironment(
+                Environment environment, ReplicaStorage storage) {
+              return withoutHeap(environment);
+            }
+          });
+      voter.kill();
+      voter.start();
+      simulation.runFor(Duration.ofSeconds(5));
   }
 
   private static Environment withoutHeap(Environment environment) {

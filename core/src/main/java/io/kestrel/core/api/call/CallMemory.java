@@ -1,5 +1,6 @@
 package io.kestrel.core.api.call;
 
+import io.kestrel.core.runtime.MemoryBudget;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 
@@ -7,18 +8,19 @@ import io.kestrel.protocol.api.ErrorCode;
 public final class CallMemory {
   private static final int MAX_HELD_BYTES = 64 << 20;
 
-  /** Above this total, only a small quota grows, so that large ones do not shut it out. */
-  private static final int MAX_UNRESERVED_BYTES = 32 << 20;
-
+  /** Above half of the total, only such a quota grows, so that large ones do not starve it. */
   private static final int MAX_SMALL_QUOTA_BYTES = 128 << 10;
   private static final int CALL_OVERHEAD_BYTES = 512;
 
   /** Each element of a repeated {@code bytes} field is parsed into two objects. */
   private static final int ELEMENT_OVERHEAD_BYTES = 52;
 
+  private final int maxHeldBytes;
   private int heldBytes;
 
-  public CallMemory() {}
+  public CallMemory(MemoryBudget budget) {
+ maxHeldBytes = budget.scaleLimit(MAX_HELD_BYTES);
+}
 
   /** Returns the heap size of a parsed call. */
   public static int estimateBytes(ClientFrame frame) {
@@ -33,7 +35,7 @@ public final class CallMemory {
    */
   void reserveBytes(int sizeBytes, int quotaBytes) {
     int limit =
-        quotaBytes + sizeBytes <= MAX_SMALL_QUOTA_BYTES ? MAX_HELD_BYTES : MAX_UNRESERVED_BYTES;
+        quotaBytes + sizeBytes <= MAX_SMALL_QUOTA_BYTES ? maxHeldBytes : maxHeldBytes / 2;
     if (heldBytes + sizeBytes > limit) {
       throw new CallException(
           ErrorCode.OVERLOADED,
