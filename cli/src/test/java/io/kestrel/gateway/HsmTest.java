@@ -3,6 +3,7 @@ package io.kestrel.gateway;
 import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.http.HttpRequest;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.SoftHsmToken;
 import io.kestrel.cli.training.EmbeddedNetwork;
@@ -178,10 +179,14 @@ class HsmTest {
     assertThat(refusal.status()).isEqualTo(503);
     assertThat(postTransfer(gateway, settledId).text()).containsAnyOf("\"saved\"", "\"unknown\"");
 
+    HttpRequest.Builder probe = gateway.createRequest("/readyz");
+    assertThat(Polling.waitUntil(() -> gateway.sendRequest(probe).status() == 503, Duration.ofMinutes(1))).isTrue();
+
     token.writePinFile(WRONG_PIN);
     token.restoreToken();
     waitForReply(gateway, refusedId, "CKR_PIN_INCORRECT");
     token.writePinFile(SoftHsmToken.PIN);
+    gateway.waitUntilReady();
     replies.add(waitForReply(gateway, refusedId, "\"saved\""));
   }
 

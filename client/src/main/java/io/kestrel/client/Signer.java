@@ -36,4 +36,9 @@ public interface Signer {
 
   /** Signs exactly {@code message}. An exception fails the affected calls with SIGNER_FAILED. */
   Signature sign(byte[] message);
+
+  /** Returns whether the key is reachable, for a readiness check. It may block. */
+  default boolean isAvailable() {
+    return true;
+  }
 }

@@ -9,6 +9,7 @@ import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.client.Signer;
 import io.kestrel.client.BankClient;
 import io.kestrel.support.InputException;
 import java.io.IOException;
@@ -32,6 +33,7 @@ final class Gateway implements AutoCloseable {
   private final AccessToken token;
   private final @Nullable AccessToken readToken;
   private final BankClient bank;
+  private final Signer signer;
   private final GatewayMetrics metrics = new GatewayMetrics();
   private final List<Route> routes = new ArrayList<>();
   private final byte[] description = readDescription();
@@ -39,10 +41,11 @@ final class Gateway implements AutoCloseable {
   private final HttpServer server;
 
   /** {@code token} permits every call, and {@code readToken} those with the method GET. */
-  Gateway(AccessToken token, @Nullable AccessToken readToken, BankClient bank) throws IOException {
+  Gateway(AccessToken token, @Nullable AccessToken readToken, BankClient bank, Signer signer) throws IOException {
     this.token = token;
     this.readToken = readToken;
     this.bank = bank;
+    this.signer = signer;
     BodyReader bodyReader = new BodyReader(bank.getTimeout());
     SubmissionRoutes submissions = new SubmissionRoutes(bank, metrics, bodyReader, responseWriter);
     ReadRoutes reads = new ReadRoutes(bank);
@@ -179,7 +182,7 @@ final class Gateway implements AutoCloseable {
   }
 
   private boolean checkReadiness() {
-    return bank.checkWritable().handle((_, failure) -> failure == null).join();
+    return signer.isAvailable() && bank.checkWritable().handle((_, failure) -> failure == null).join();
   }
 
   @Override

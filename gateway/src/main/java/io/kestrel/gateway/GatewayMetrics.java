@@ -56,7 +56,7 @@ final class GatewayMetrics {
 
   synchronized Response createResponse(boolean isReady) {
     MetricsPage page = new MetricsPage();
-    page.addFlag("kestrel_gateway_ready", "Whether the bank's region takes transfers.", isReady);
+    page.addFlag("kestrel_gateway_ready", "Whether the gateway can submit transfers.", isReady);
     page.addValues(
         "kestrel_gateway_responses_total",
         "Responses to calls under /v1/.",

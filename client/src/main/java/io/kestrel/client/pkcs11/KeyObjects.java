@@ -61,8 +61,8 @@ final class KeyObjects {
     if (label != null) {
       template.labels(label);
     }
-    template.publicKey().private_(false).ecParams(ED25519_PARAMETERS);
-    template.privateKey().private_(true).sensitive(true).extractable(false);
+    template.publicKey().private_(false).encrypt(false).wrap(false).ecParams(ED25519_PARAMETERS);
+    template.privateKey().private_(true).sensitive(true).extractable(false).decrypt(false).unwrap(false);
     session.generateKeyPair(new Mechanism(CKM_EC_EDWARDS_KEY_PAIR_GEN), template);
   }
 

@@ -63,7 +63,7 @@ final class KeySession {
     if (handles != null) {
       try {
         return callOnce(call);
-      } catch (PKCS11Exception ignored) {
+      } catch (PKCS11Exception | HsmException ignored) {
         // An HSM closes sessions when they are idle and when it restarts.
       }
     }

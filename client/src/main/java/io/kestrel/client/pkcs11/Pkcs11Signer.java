@@ -24,6 +24,8 @@ public final class Pkcs11Signer implements Signer, AutoCloseable {
   private final KeySession session;
   private final TokenExecutor executor;
   private final PublicKey publicKey;
+  private long nextProbeNanos = System.nanoTime();
+  private boolean isAvailable;
 
   private Pkcs11Signer(Pkcs11Uri uri, PinSource pinSource, boolean generatesKey) {
     this.uri = uri;
@@ -77,6 +79,20 @@ public final class Pkcs11Signer implements Signer, AutoCloseable {
       throw createTokenError(uri, "the token's signature is invalid for public key=" + publicKey);
     }
     return signature;
+  }
+
+  /** Reads the public key from the token, at most once a second. */
+  @Override
+  public synchronized boolean isAvailable() {
+    if (System.nanoTime() - nextProbeNanos >= 0) {
+      try {
+        isAvailable = executor.executeCall(session::readPublicKey, SIGN_TIMEOUT).equals(publicKey);
+      } catch (HsmException exception) {
+        isAvailable = false;
+      }
+      nextProbeNanos = System.nanoTime() + TokenExecutor.RETRY_INTERVAL.toNanos();
+    }
+    return isAvailable;
   }
 
   @Override

@@ -53,9 +53,11 @@ final class TokenLibrary {
         LIBRARIES.put(path, library);
       }
       return library;
-    } catch (IOException | IllegalArgumentException | UnsatisfiedLinkError exception) {
-      throw createConfigurationError(
-          uri, "cannot load module-path=%s: %s".formatted(uri.getModulePath(), exception));
+    } catch (IOException | IllegalArgumentException exception) {
+      // The message of the wrapper's IOException can contain arbitrary bytes.
+      throw createConfigurationError(uri, "cannot load module-path=%s, expected a PKCS#11 library for this platform; check it with ldd".formatted(uri.getModulePath()));
+    } catch (UnsatisfiedLinkError error) {
+      throw createConfigurationError(uri, "cannot load the JNI wrapper, which needs an executable java.io.tmpdir: " + error);
     }
   }
 
