@@ -105,6 +105,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Paying only what a pacs.008 orders](pacs008-terms.md)
 - [The gateway's HTTP server](gateway-http-server.md)
 - [Keys in an HSM](hsm-keys.md)
+- [Metrics through the Prometheus client](prometheus-client.md)
 - [Receipts of one transfer and of constant size](compact-receipts.md)
 - [The audit runs the replicas' state machine](audit.md)
 - [What a backup holds](backup.md)

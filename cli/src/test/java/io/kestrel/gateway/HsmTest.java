@@ -3,7 +3,6 @@ package io.kestrel.gateway;
 import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.net.http.HttpRequest;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.SoftHsmToken;
 import io.kestrel.cli.training.EmbeddedNetwork;
@@ -15,6 +14,7 @@ import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.server.local.Polling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -180,7 +180,10 @@ class HsmTest {
     assertThat(postTransfer(gateway, settledId).text()).containsAnyOf("\"saved\"", "\"unknown\"");
 
     HttpRequest.Builder probe = gateway.createRequest("/readyz");
-    assertThat(Polling.waitUntil(() -> gateway.sendRequest(probe).status() == 503, Duration.ofMinutes(1))).isTrue();
+    assertThat(
+            Polling.waitUntil(
+                () -> gateway.sendRequest(probe).status() == 503, Duration.ofMinutes(1)))
+        .isTrue();
 
     token.writePinFile(WRONG_PIN);
     token.restoreToken();

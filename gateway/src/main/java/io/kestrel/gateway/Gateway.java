@@ -9,8 +9,8 @@ import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.client.Signer;
 import io.kestrel.client.BankClient;
+import io.kestrel.client.Signer;
 import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,7 +41,8 @@ final class Gateway implements AutoCloseable {
   private final HttpServer server;
 
   /** {@code token} permits every call, and {@code readToken} those with the method GET. */
-  Gateway(AccessToken token, @Nullable AccessToken readToken, BankClient bank, Signer signer) throws IOException {
+  Gateway(AccessToken token, @Nullable AccessToken readToken, BankClient bank, Signer signer)
+      throws IOException {
     this.token = token;
     this.readToken = readToken;
     this.bank = bank;
@@ -182,7 +183,8 @@ final class Gateway implements AutoCloseable {
   }
 
   private boolean checkReadiness() {
-    return signer.isAvailable() && bank.checkWritable().handle((_, failure) -> failure == null).join();
+    return signer.isAvailable()
+        && bank.checkWritable().handle((_, failure) -> failure == null).join();
   }
 
   @Override

@@ -90,7 +90,8 @@ public final class GatewayCommand implements Callable<Integer> {
           "--read-token-file=%s has the token that permits payments, expected another"
               .formatted(readTokenFile));
     }
-    return new Gateway(token, readToken, connection.getBank(), connection.getProfile().readSigner());
+    return new Gateway(
+        token, readToken, connection.getBank(), connection.getProfile().readSigner());
   }
 
   private void startListening(Gateway gateway, InetSocketAddress address) {

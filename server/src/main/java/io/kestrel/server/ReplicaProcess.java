@@ -1,8 +1,8 @@
 package io.kestrel.server;
 
-import io.kestrel.core.runtime.MemoryBudget;
 import io.kestrel.core.divergence.Repair;
 import io.kestrel.core.divergence.RepairRequired;
+import io.kestrel.core.runtime.MemoryBudget;
 import io.kestrel.ledger.UnsupportedRulesException;
 import io.kestrel.server.config.ReplicaConfiguration;
 import io.kestrel.server.monitoring.AsyncLineWriter;
@@ -44,7 +44,12 @@ public final class ReplicaProcess {
     HeapLimiter.install();
     long maxHeapBytes = Runtime.getRuntime().maxMemory();
     if (maxHeapBytes < MemoryBudget.MIN_HEAP_BYTES) {
-      log.recordRejection("heap_too_small", "maxHeapBytes=%d, expected at least %d; faulty peers and clients together can exhaust this heap", maxHeapBytes, MemoryBudget.MIN_HEAP_BYTES);
+      log.recordRejection(
+          "heap_too_small",
+          "maxHeapBytes=%d, expected at least %d; faulty peers and clients together can exhaust"
+              + " this heap",
+          maxHeapBytes,
+          MemoryBudget.MIN_HEAP_BYTES);
     }
   }
 

@@ -2,8 +2,8 @@ package io.kestrel.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.core.runtime.MemoryBudget;
 import io.kestrel.core.pool.StateCapacity;
+import io.kestrel.core.runtime.MemoryBudget;
 import io.kestrel.storage.StorageSettings;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -39,7 +39,8 @@ class MemoryLimitsTest {
   private static final long REPORTED_BYTES_PER_GIBIBYTE = (3_850L << 20) / 4;
 
   /** The heap of a JVM, and the sums of the limits that apply in it. */
-  private record Heap(long maxBytes, long oldGenerationBytes, long clientBytes, long peerBytes, long bufferBytes) {}
+  private record Heap(
+      long maxBytes, long oldGenerationBytes, long clientBytes, long peerBytes, long bufferBytes) {}
 
   @Test
   void allLimitsTogetherFitTheDefaultHeapOfTheDocumentedMachine() throws Exception {

@@ -62,7 +62,13 @@ final class KeyObjects {
       template.labels(label);
     }
     template.publicKey().private_(false).encrypt(false).wrap(false).ecParams(ED25519_PARAMETERS);
-    template.privateKey().private_(true).sensitive(true).extractable(false).decrypt(false).unwrap(false);
+    template
+        .privateKey()
+        .private_(true)
+        .sensitive(true)
+        .extractable(false)
+        .decrypt(false)
+        .unwrap(false);
     session.generateKeyPair(new Mechanism(CKM_EC_EDWARDS_KEY_PAIR_GEN), template);
   }
 

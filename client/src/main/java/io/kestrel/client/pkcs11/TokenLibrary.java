@@ -55,9 +55,13 @@ final class TokenLibrary {
       return library;
     } catch (IOException | IllegalArgumentException exception) {
       // The message of the wrapper's IOException can contain arbitrary bytes.
-      throw createConfigurationError(uri, "cannot load module-path=%s, expected a PKCS#11 library for this platform; check it with ldd".formatted(uri.getModulePath()));
+      throw createConfigurationError(
+          uri,
+          "cannot load module-path=%s, expected a PKCS#11 library for this platform; check it with ldd"
+              .formatted(uri.getModulePath()));
     } catch (UnsatisfiedLinkError error) {
-      throw createConfigurationError(uri, "cannot load the JNI wrapper, which needs an executable java.io.tmpdir: " + error);
+      throw createConfigurationError(
+          uri, "cannot load the JNI wrapper, which needs an executable java.io.tmpdir: " + error);
     }
   }
 

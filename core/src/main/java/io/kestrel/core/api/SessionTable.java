@@ -1,6 +1,5 @@
 package io.kestrel.core.api;
 
-import io.kestrel.core.runtime.MemoryBudget;
 import io.kestrel.core.api.call.CallMemory;
 import io.kestrel.core.api.call.FrameSink;
 import io.kestrel.core.api.call.Outbox;
@@ -11,6 +10,7 @@ import io.kestrel.core.api.session.HolderTable;
 import io.kestrel.core.api.session.Principal;
 import io.kestrel.core.api.session.SessionCredentials;
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.MemoryBudget;
 import io.kestrel.core.runtime.TokenBucket;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.protocol.api.ClientFrame;
@@ -139,8 +139,7 @@ final class SessionTable {
 
   void onTick(boolean hasStateChanged) {
     ClientSession largest;
-    while ((largest =
-            holders.selectBySize(ClientSession::getUnsentRangeCount, maxUnsentRangeCount))
+    while ((largest = holders.selectBySize(ClientSession::getUnsentRangeCount, maxUnsentRangeCount))
         != null) {
       evictSession(largest, "unsent ranges", maxUnsentRangeCount);
     }

@@ -5,7 +5,9 @@ package io.kestrel.core.runtime;
  * ones. {@code MemoryLimitsTest} checks the constants against the limits of docs/memory-limits.md.
  */
 public record MemoryBudget(long maxHeapBytes) {
-  /** The ledger state, the limits that the protocol or the peak load set, and the young generation. */
+  /**
+   * The ledger state, the limits that the protocol or the peak load set, and the young generation.
+   */
   private static final long FIXED_BYTES = 1_660L << 20;
 
   /** The sum of the scalable limits at their full size. */
@@ -19,7 +21,8 @@ public record MemoryBudget(long maxHeapBytes) {
 
   /** Returns between a quarter and all of {@code fullLimit}, which is a size or a count. */
   public int scaleLimit(int fullLimit) {
-    long scalableBytes = Math.clamp(maxHeapBytes - FIXED_BYTES, MIN_SCALABLE_BYTES, MAX_SCALABLE_BYTES);
+    long scalableBytes =
+        Math.clamp(maxHeapBytes - FIXED_BYTES, MIN_SCALABLE_BYTES, MAX_SCALABLE_BYTES);
     return (int) (fullLimit * scalableBytes / MAX_SCALABLE_BYTES);
   }
 }

@@ -1,9 +1,9 @@
 package io.kestrel.server.api;
 
-import io.kestrel.core.runtime.MemoryBudget;
 import io.grpc.Attributes;
 import io.grpc.Grpc;
 import io.kestrel.core.api.session.HolderTable;
+import io.kestrel.core.runtime.MemoryBudget;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.support.OpenFileLimit;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
-  private static final int MAX_BUFFER_BYTES = new MemoryBudget(Runtime.getRuntime().maxMemory()).scaleLimit(96 << 20);
+  private static final int MAX_BUFFER_BYTES =
+      new MemoryBudget(Runtime.getRuntime().maxMemory()).scaleLimit(96 << 20);
 
   // The delay after each accepted connection, by its thread. Further ones wait in the kernel's
   // backlog.

@@ -30,7 +30,10 @@ public final class DatagramReceiver {
   private static final int MAX_TUNNEL_EQUATIONS_PER_SECOND = 2_400;
 
   /** Up to 42 MB. */
-  private static final int MAX_TOTAL_FRAGMENT_COUNT = MessageAssembler.MAX_FRAGMENT_COUNT + new MemoryBudget(Runtime.getRuntime().maxMemory()).scaleLimit(2 * MessageAssembler.MAX_FRAGMENT_COUNT);
+  private static final int MAX_TOTAL_FRAGMENT_COUNT =
+      MessageAssembler.MAX_FRAGMENT_COUNT
+          + new MemoryBudget(Runtime.getRuntime().maxMemory())
+              .scaleLimit(2 * MessageAssembler.MAX_FRAGMENT_COUNT);
 
   private final PathType pathType;
   private final Scheduler scheduler;

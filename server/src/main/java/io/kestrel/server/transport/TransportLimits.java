@@ -39,7 +39,9 @@ record TransportLimits(
           3,
           12,
           240,
-          Network.MAX_MESSAGE_BYTES + new MemoryBudget(Runtime.getRuntime().maxMemory()).scaleLimit(3 * Network.MAX_MESSAGE_BYTES),
+          Network.MAX_MESSAGE_BYTES
+              + new MemoryBudget(Runtime.getRuntime().maxMemory())
+                  .scaleLimit(3 * Network.MAX_MESSAGE_BYTES),
           16,
           Network.MAX_UNKNOWN_PEER_MESSAGE_BYTES);
 

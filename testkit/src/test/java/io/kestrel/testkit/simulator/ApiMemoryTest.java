@@ -2,7 +2,6 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
 import com.google.protobuf.ByteString;
 import io.kestrel.client.AccountStatement;
 import io.kestrel.client.BankClient;
@@ -27,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The limits in bytes, with entries and calls that are far larger than usual. */
@@ -169,17 +169,16 @@ final class ApiMemoryTest extends ApiScenario {
   }
 
   private void restartWithoutHeap(SimulatedReplica voter) {
-      voter.setHooks(
-          new ServerHooks() {
-            @Override
-            public Environment decorateEnvironment(
-                Environment environment, ReplicaStorage storage) {
-              return withoutHeap(environment);
-            }
-          });
-      voter.kill();
-      voter.start();
-      simulation.runFor(Duration.ofSeconds(5));
+    voter.setHooks(
+        new ServerHooks() {
+          @Override
+          public Environment decorateEnvironment(Environment environment, ReplicaStorage storage) {
+            return withoutHeap(environment);
+          }
+        });
+    voter.kill();
+    voter.start();
+    simulation.runFor(Duration.ofSeconds(5));
   }
 
   private static Environment withoutHeap(Environment environment) {

@@ -10,6 +10,7 @@ public final class CallMemory {
 
   /** Above half of the total, only such a quota grows, so that large ones do not starve it. */
   private static final int MAX_SMALL_QUOTA_BYTES = 128 << 10;
+
   private static final int CALL_OVERHEAD_BYTES = 512;
 
   /** Each element of a repeated {@code bytes} field is parsed into two objects. */
@@ -19,8 +20,8 @@ public final class CallMemory {
   private int heldBytes;
 
   public CallMemory(MemoryBudget budget) {
- maxHeldBytes = budget.scaleLimit(MAX_HELD_BYTES);
-}
+    maxHeldBytes = budget.scaleLimit(MAX_HELD_BYTES);
+  }
 
   /** Returns the heap size of a parsed call. */
   public static int estimateBytes(ClientFrame frame) {
@@ -34,8 +35,7 @@ public final class CallMemory {
    * CallException}.
    */
   void reserveBytes(int sizeBytes, int quotaBytes) {
-    int limit =
-        quotaBytes + sizeBytes <= MAX_SMALL_QUOTA_BYTES ? maxHeldBytes : maxHeldBytes / 2;
+    int limit = quotaBytes + sizeBytes <= MAX_SMALL_QUOTA_BYTES ? maxHeldBytes : maxHeldBytes / 2;
     if (heldBytes + sizeBytes > limit) {
       throw new CallException(
           ErrorCode.OVERLOADED,
