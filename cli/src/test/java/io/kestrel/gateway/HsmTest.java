@@ -206,9 +206,10 @@ class HsmTest {
     String body =
         """
         {"transfer_id":"%s","payer_account":1,"payee_account":2,"amount":"1","currency":"EUR"}
-        """;
+        """
+            .formatted(id);
     try {
-      return gateway.sendPost("/v1/transfers", body.formatted(id));
+      return gateway.sendPost("/v1/transfers", body);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
