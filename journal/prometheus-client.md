@@ -13,3 +13,4 @@
 | first scrape | 12 ms | 69 ms |
 
 The client writes `1.0` for `1`, and omits a metric without samples. So three tests expect the new numbers, and `HealthReportingTest` stops a voter to see `kestrel_voter_problem`.
+`FormerMemberTest` matched only the header of that metric, and now requires a sample of a voter's round trip.

@@ -25,7 +25,7 @@ class FormerMemberTest extends OperatorTestBase {
         .contains("kestrel_ready")
         .doesNotContain("kestrel_voter_", "kestrel_voters");
     assertThat(fetchPage("lagos-1", "/metrics").body())
-        .contains("kestrel_voter_problem", "kestrel_quorum_margin");
+        .contains("kestrel_voter_round_trip_seconds{", "kestrel_quorum_margin");
   }
 
   @Test
