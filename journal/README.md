@@ -167,6 +167,8 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Two machines could share a state file](bugs/state-file-on-several-machines.md)
 - [A voter with a truncated segment reported a complete history](bugs/truncated-segment-reported-complete.md)
 - [A single transfer pays an old TxId again after `--uetr-only`](bugs/uetr-only-resend-of-old-txid.md)
+- [A payment of 0.1.0 was paid again outside a file under a new UETR](bugs/unrecorded-txid-paid-again.md)
+- [A failing look-up delays all transfers of a bank with a history](bugs/history-check-blocks-queue.md)
 - [One transfer stopped all submissions of a connection (fixed)](bugs/unsubmittable-transfer-blocks-connection.md)
 - [An interrupted claim made a payment conflict with itself](bugs/interrupted-claim-burns-payment.md)
 
@@ -194,7 +196,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A correct sender was replaced after an outage, or as its link filled](bugs/sender-replaced-for-its-link.md)
 - [A crash during a start lost the Merkle nodes of a jump](bugs/crash-at-start-loses-nodes.md)
 - [A current read could be shorter than a receipt of another process](bugs/current-read-behind-unsaved-receipt.md)
-- [A custom store's filter turns refusals of new IDs into unknown (open)](bugs/custom-store-filter-fills.md)
+- [A custom store's filter turns refusals of new IDs into unknown](bugs/custom-store-filter-fills.md)
 - [A damaged configuration proof was never fetched again](bugs/damaged-configuration-proof.md)
 - [A day was reported as open after other voters had closed it](bugs/lagging-day-not-closed.md)
 - [A decided learner that lost its disk under rules version 1 was never promoted](bugs/reopened-decision-lost-key.md)
@@ -234,7 +236,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A new connection's first stale read could have an age of 57 years](bugs/overtaken-read-age-since-1970.md)
 - [A newer configuration proof made a returning region ignore every snapshot](bugs/newer-proof-blocks-snapshot.md)
 - [A pacs.002 omitted most of a transaction's possible payments](bugs/result-truncates-candidates.md)
-- [A paid file cannot be repeated at 256 kbit/s (open)](bugs/slow-link-rerun-fails.md)
+- [A paid file cannot be repeated at 256 kbit/s](bugs/slow-link-rerun-fails.md)
 - [A paused process paid an ID that another had refused meanwhile](bugs/inbox-submission-paid-after-refusal.md)
 - [A process missed a generation of sent IDs that began like the previous one](bugs/sent-log-generations-confused.md)
 - [A process read behind a receipt of another process of its state file](bugs/shared-state-read-behind.md)

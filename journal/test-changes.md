@@ -134,7 +134,7 @@ A third model-run review read the modified and deleted test lines from 459bd68c 
 
 | test | change | verdict |
 | --- | --- | --- |
-| `RefusalTest` | The throttled bank now starts migrated, which skips the history check. | **Weakened:** an older bank passed this test before. [That regression](bugs/history-check-blocks-queue.md) has an expected failure. |
+| `RefusalTest` | The throttled bank now starts migrated, which skips the history check. | Restored: [the regression](bugs/history-check-blocks-queue.md) is fixed, and the bank has its history check again. |
 | `CurrentReadTest`, latency | A read under load may take 400 ms instead of 20. Idle and remote cases are new. | **Weakened** by design: a read now waits for a batch. No deadline of the promises names it. |
 | `CurrentReadTest`, answers; `FreshnessTest` | A head must include a certified batch and other regions' receipts. Undrained statements are stale. | Stricter |
 | `ApiProgressTest` | Two cases on restarted voters went with the lease. The locked batch is checked once, not each millisecond. | **Weakened:** no case of this class asked a restarted voter. `signsNothingAfterARestartUntilItHasCaughtUp` now does. |

@@ -1,4 +1,4 @@
-# A custom store's filter turns refusals of new IDs into unknown (open)
+# A custom store's filter turns refusals of new IDs into unknown
 
 **Found by** an independent, model-run reading of the SDK.
 
@@ -6,7 +6,9 @@
 
 **Cause.** The state carries the sent IDs in a Bloom filter of 32 KiB.
 
-**Fix.** None was built. No ID may be forgotten, a filter needs at least 7 bits per ID for 1% of false positives, and such a store rewrites the whole state before each request.
-A growing filter would therefore write about 1 MB per request after a million transfers. A store avoids the filter by overriding `getSentIds`.
+**Fix.** The filter grows by segments of 128 KiB to 2 MiB, with 12 hashes each. The first segment keeps the old layout, so old states open unchanged.
 
-**Tests.** `StateStoreTest.customStoreRefusesNewIdsAfterManyTransfers` is expected to fail.
+**Cost.** No ID may be forgotten, and such a store rewrites the whole state before each request: by calculation 416 KiB after 100,000 transfers. The growth therefore ends at about 4 MiB and 1.9 million IDs, after which the last segment fills.
+A store avoids the filter by overriding `getSentIds`. A filter that 0.3.0 has filled keeps its false positives.
+
+**Tests.** `StateStoreTest.customStoreRefusesNewIdsAfterManyTransfers` and `SentIdFilterTest`.

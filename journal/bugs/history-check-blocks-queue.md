@@ -6,6 +6,9 @@
 
 **Cause.** The check keeps the queue's order, and a replica fails a whole look-up for one key that it cannot resolve. Sending the transfer unchecked could pay it twice.
 
-**A fix** needs replicas that leave only that key undecided, and a queue that lets other transfers pass it.
+**Fix.** A replica leaves an unresolved key undecided, and fails the look-up only if it resolves none. A transfer that is still unchecked after one look-up leaves the queue.
+`HistoryCheck` retries such transfers in separate look-ups. They return to the queue once they are checked, or when the queue is refused.
 
-**Tests.** `failingHistoryCheckDelaysNoOtherTransfer` is expected to fail. The test that found it now uses a bank that started migrated, with its workload and limits unchanged: no client of another bank may send 3 in 8 of its IDs while all look-ups fail. No second reader has checked that change.
+**Cost.** Transfers behind a failing look-up still wait for that one look-up, at most its timeout of about 1 s.
+
+**Tests.** `RefusalTest.failingHistoryCheckDelaysNoOtherTransfer` and `deferredHistoryCheckEndsAtItsDeadlineOrAtClose`. The test that found it again uses a bank with a history. The replica's partial answer has no test of its own.

@@ -1,4 +1,4 @@
-# A paid file cannot be repeated at 256 kbit/s (open)
+# A paid file cannot be repeated at 256 kbit/s
 
 **Found by** an independent, model-run test of the fixes for payment files.
 
@@ -11,6 +11,11 @@ Through a proxy of 256 kbit/s, the repeat of a batch of 1,100 rows with referenc
 
 **Cost.** By calculation, four more look-ups until they have their full size.
 
-**What remains.** The repeat of 2,000 such rows was stopped after 240 s, without a result. The SDK's `findTransfers` still sends all its IDs at once, since small pages under its one deadline could time out on a busy cluster.
+**Fix.** An absence needs f + 1 voters, but an entry only one. `KeyReader` polls with `max_entry_count` 16, so new IDs still take one round trip. One voter sends the remaining entries in pages that fit the link.
+If it omits some, the next poll has no limit.
 
-**Tests.** `LookupSizerTest`. `PagedReadTest.findsAPageOfTransfersOnASlowLink` is expected to fail. Its scripted link has 128 kbit/s, since a first form of it passed at 256.
+The first version kept the failover timeout of 500 ms. At 128 kbit/s several voters then sent each page, and the call missed its deadline of 30 s. The timeout now grows by twice the poll's duration.
+
+**Cost.** By calculation, 1,024 paid IDs take seven round trips within the region instead of one, and a half to a quarter of the bytes. `LookupSizer` stays, since it gives a still slower link a deadline for each part.
+
+**Tests.** `LookupSizerTest`, `PagedReadTest.findsAPageOfTransfersOnASlowLink` and `findsTheTransfersThatAVoterOmitsFromItsPages`. The run through a real proxy was not repeated.

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.protocol.api.TransferStatuses;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.scripted.ScriptedReplica;
@@ -54,9 +55,6 @@ class PagedReadTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Every voter sends all receipts of a look-up",
-      withExceptions = CompletionException.class)
   void findsAPageOfTransfersOnASlowLink() {
     List<UUID> ids = new ArrayList<>();
     for (int index = 0; index < BankClient.MAX_LOOKUP_COUNT; index++) {
@@ -67,6 +65,24 @@ class PagedReadTest extends ScriptedTestBase {
     network.limitDownlink(128_000);
 
     assertThat(await(openBank(createBuilder()).findTransfers(ids)).value()).hasSameSizeAs(ids);
+  }
+
+  @Test
+  void findsTheTransfersThatAVoterOmitsFromItsPages() {
+    List<UUID> ids = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      ids.add(new UUID(1, index));
+      if (index % 2 == 0) {
+        network.recordTransfer(BANK_ID, createTransfer(1).withId(ids.get(index)));
+      }
+    }
+    ServerFrame emptyPage =
+        ServerFrame.newBuilder()
+            .setTransferStatuses(TransferStatuses.newBuilder().setRecorded(network.proveEntries(getHome(), 100, 0, 100, List.of())))
+            .build();
+    getHome().getVoters().forEach(voter -> voter.overrideCalls(call -> call.hasFindTransfers() && call.getFindTransfers().getAbsentBeforeMillis() == 0 ? emptyPage : null));
+
+    assertThat(await(openBank(createBuilder()).findTransfers(ids)).value()).hasSize(100);
   }
 
   @Test

@@ -299,9 +299,6 @@ class RefusalTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The history check blocks the bank's whole queue",
-      withExceptions = AssertionError.class)
   void failingHistoryCheckDelaysNoOtherTransfer() {
     BankClient bank = openActiveBank();
     overrideSubmitsDuringBackfill(null);
@@ -309,11 +306,29 @@ class RefusalTest extends ScriptedTestBase {
 
     assertSaved(bank.submit(createTransfer(2).withId(new UUID(1, 1))), Duration.ofSeconds(1));
     assertThat(unchecked).isNotDone();
+
+    getHome().getVoters().forEach(voter -> voter.overrideCalls(call -> null));
+    assertSaved(unchecked, Duration.ofSeconds(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deferredHistoryCheckEndsAtItsDeadlineOrAtClose(boolean closesConnection) {
+    RegionConnection connection = openConnection(createBuilder());
+    BankClient bank = openActiveBank(connection).withTimeout(Duration.ofSeconds(3));
+    overrideSubmitsDuringBackfill(null);
+    CompletableFuture<Outcome> unchecked = bank.submit(createTransfer(1).withId(new UUID(-1, 1)));
+    scheduler.advance(Duration.ofSeconds(2));
+
+    if (closesConnection) {
+      connection.close();
+    }
+
+    assertRefused(unchecked, closesConnection ? ErrorCode.CONNECTION_CLOSED : ErrorCode.DEADLINE_EXCEEDED, Duration.ofSeconds(2));
   }
 
   @Test
   void throttledBankSendsNewTransfersWhileItsExpiredRequestsAwaitABackfill() {
-    getHome().getVoters().forEach(ScriptedReplica::markBanksStartedMigrated);
     BankClient bank = openActiveBank();
     overrideSubmitsDuringBackfill(createFailure(ErrorCode.QUOTA_EXCEEDED));
     List<CompletableFuture<Outcome>> expiredOutcomes =

@@ -93,9 +93,6 @@ class StateStoreTest extends ScriptedTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The filter of a custom store has a fixed size",
-      withExceptions = AssertionError.class)
   void customStoreRefusesNewIdsAfterManyTransfers() {
     List<UUID> ids = Stream.generate(() -> createTransfer(1).id()).limit(100_000).toList();
     ClientState initial = ClientState.createInitial(network.getGenesis());

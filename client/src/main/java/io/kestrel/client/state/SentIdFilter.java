@@ -3,19 +3,49 @@ package io.kestrel.client.state;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * A Bloom filter of sent IDs and their latest expiry, which a {@link ClientState} carries if its
  * store has no durable {@link SentIds}. A false positive makes a refusal wait for a proof of
- * absence. Immutable.
+* absence. Immutable.
+ *
+ * <p>It is a scalable filter: consecutive segments of one bit set, of increasing size. A key is in one segment, so the union of two filters is that of their bits.
  */
 public final class SentIdFilter implements Encodable {
+  /** Takes keys until {@code maxSetCount} of its bits are set. */
+  private record Segment(int offset, int bitCount, int hashCount, int maxSetCount) {
+    int getEndIndex() {
+      return offset + bitCount;
+    }
+
+    /** The first segment has the layout of release 0.3.0. The others use double hashing. */
+    int computeBitIndex(long key, int hashIndex) {
+      long hash = offset == 0 ? key >>> (hashIndex * FIRST_INDEX_BIT_COUNT) : key + hashIndex * ((key >>> Integer.SIZE) | 1);
+      return offset + ((int) hash & (bitCount - 1));
+    }
+
+    boolean containsKey(BitSet bits, long key) {
+      for (int hashIndex = 0; hashIndex < hashCount; hashIndex++) {
+        if (!bits.get(computeBitIndex(key, hashIndex))) {
+          return false;
+        }
+      }
+      return true;
+    }
+  }
+
   static final SentIdFilter EMPTY = new SentIdFilter(new BitSet(), 0);
 
-  private static final int INDEX_BIT_COUNT = 18;
-  private static final int BIT_COUNT = 1 << INDEX_BIT_COUNT;
-  private static final int HASH_COUNT = 3;
+  private static final int FIRST_INDEX_BIT_COUNT = 18;
+
+  /** A full segment has about 1 false positive in 4,000. */
+  private static final List<Segment> SEGMENTS = createSegments();
+
+  /** Bounds each save of the state, at about 4 MiB and 1.9 million keys. */
+  private static final int MAX_BIT_COUNT = SEGMENTS.get(SEGMENTS.size() - 1).getEndIndex();
 
   private final BitSet bits;
   private final long latestExpiryMillis;
@@ -27,18 +57,35 @@ public final class SentIdFilter implements Encodable {
 
   public static SentIdFilter decode(ByteReader reader) {
     return new SentIdFilter(
-        BitSet.valueOf(reader.readBytes(BIT_COUNT / Byte.SIZE)),
+        BitSet.valueOf(reader.readBytes(MAX_BIT_COUNT / Byte.SIZE)),
         reader.readNonNegativeLong("latestExpiryMillis"));
   }
 
-  static SentIdFilter create(long[] keys, long expiryMillis) {
-    BitSet bits = new BitSet(BIT_COUNT);
-    for (long key : keys) {
-      for (int hashIndex = 0; hashIndex < HASH_COUNT; hashIndex++) {
-        bits.set(computeBitIndex(key, hashIndex));
+  private static List<Segment> createSegments() {
+    int firstBitCount = 1 << FIRST_INDEX_BIT_COUNT;
+    List<Segment> segments = new ArrayList<>(List.of(new Segment(0, firstBitCount, 3, firstBitCount / 16)));
+    for (int bitCount = 1 << 20; bitCount <= 1 << 24; bitCount *= 2) {
+      segments.add(new Segment(segments.get(segments.size() - 1).getEndIndex(), bitCount, 12, bitCount / 2));
+    }
+    return List.copyOf(segments);
+  }
+
+  SentIdFilter withKeys(long[] keys, long expiryMillis) {
+    BitSet union = new BitSet();
+    union.or(bits);
+    int keyIndex = 0;
+    for (Segment segment : SEGMENTS) {
+      int setCount = union.get(segment.offset, segment.getEndIndex()).cardinality();
+      boolean isLast = segment.getEndIndex() == MAX_BIT_COUNT;
+      for (; keyIndex < keys.length && (isLast || setCount < segment.maxSetCount); keyIndex++) {
+        for (int hashIndex = 0; hashIndex < segment.hashCount; hashIndex++) {
+          int bitIndex = segment.computeBitIndex(keys[keyIndex], hashIndex);
+          setCount += union.get(bitIndex) ? 0 : 1;
+          union.set(bitIndex);
+        }
       }
     }
-    return new SentIdFilter(bits, expiryMillis);
+    return new SentIdFilter(union, Math.max(latestExpiryMillis, expiryMillis));
   }
 
   SentIdFilter merge(SentIdFilter other) {
@@ -50,16 +97,15 @@ public final class SentIdFilter implements Encodable {
 
   /** Returns an upper bound on the expiry of the key's requests, or 0 if it had none. */
   long findExpiryMillis(long key) {
-    for (int hashIndex = 0; hashIndex < HASH_COUNT; hashIndex++) {
-      if (!bits.get(computeBitIndex(key, hashIndex))) {
-        return 0;
+    for (Segment segment : SEGMENTS) {
+      if (segment.offset >= bits.length()) {
+        break;
+      }
+      if (segment.containsKey(bits, key)) {
+        return latestExpiryMillis;
       }
     }
-    return latestExpiryMillis;
-  }
-
-  private static int computeBitIndex(long key, int hashIndex) {
-    return (int) (key >>> (hashIndex * INDEX_BIT_COUNT)) & (BIT_COUNT - 1);
+    return 0;
   }
 
   @Override

@@ -320,6 +320,9 @@ public final class ScriptedSession {
         absentIds.add(id);
       }
     }
+    if (read.getMaxEntryCount() > 0) {
+      positions = positions.stream().limit(read.getMaxEntryCount()).toList();
+    }
     TransferStatuses.Builder statuses =
         TransferStatuses.newBuilder()
             .setRecorded(proveEntries(0, call.getConsistencySize(), positions));

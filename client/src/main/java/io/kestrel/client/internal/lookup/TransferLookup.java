@@ -49,6 +49,8 @@ public final class TransferLookup implements VoterPoll.Counter {
   private final Map<UUID, Set<ReplicaLink>> signersByOpenId = new LinkedHashMap<>();
   private long signersEpoch = -1;
   private int replyCount;
+  private int recordedCount;
+  private int maxEntryCount;
 
   public TransferLookup(
       ClusterSession session,
@@ -80,9 +82,20 @@ public final class TransferLookup implements VoterPoll.Counter {
     return ClientFrame.newBuilder().setFindTransfers(call);
   }
 
-  /** Completes with whether every ID is decided. */
+  /** Limits each reply to {@code count} entries, and ends the look-up once it has that many. */
+  TransferLookup limitEntries(int count) {
+    maxEntryCount = count;
+    return this;
+  }
+
+  boolean hasReachedEntryLimit() {
+    return maxEntryCount > 0 && recordedCount >= maxEntryCount;
+  }
+
+  /** Completes with whether every ID is decided, or f + 1 replies have reached the entry limit. */
   public CompletableFuture<Boolean> start(Scheduler scheduler, CallContext callContext) {
     ClientFrame.Builder call = createCall(bankId, signersByOpenId.keySet(), beforeMillis);
+    call.getFindTransfersBuilder().setMaxEntryCount(maxEntryCount);
     return VoterPoll.start(
         scheduler,
         callContext,
@@ -106,7 +119,8 @@ public final class TransferLookup implements VoterPoll.Counter {
         if (entry instanceof TransferReceipt receipt) {
           for (UUID id : receipt.listRecordedIds(bankId)) {
             if (signersByOpenId.remove(id) != null) {
-              listener.onRecorded(id, receipt);
+recordedCount++;
+ listener.onRecorded(id, receipt);
             }
           }
         }
@@ -119,7 +133,7 @@ public final class TransferLookup implements VoterPoll.Counter {
     Configuration configuration = session.getConfiguration();
     int voterIndex = configuration.findVoterIndex(requireNonNull(link.getIdentityKey()));
     replyCount += voterIndex >= 0 && configuration.voters().get(voterIndex).complete() ? 1 : 0;
-    return signersByOpenId.isEmpty();
+    return signersByOpenId.isEmpty() || (hasReachedEntryLimit() && replyCount >= configuration.getWeakQuorumSize());
   }
 
   /**

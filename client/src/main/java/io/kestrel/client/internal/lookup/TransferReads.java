@@ -46,50 +46,7 @@ public record TransferReads(
       int bankId,
       List<UUID> keys,
       LookupResults results) {
-    return callContext.retryUntilPresent(
-        scheduler,
-        () ->
-            keys.size() == 1
-                ? askOneVoter(callContext, head, bankId, keys.get(0), results)
-                    .thenCompose(ignored -> pollVoters(callContext, bankId, keys, results))
-                : pollVoters(callContext, bankId, keys, results));
-  }
-
-  /** An entry needs no signature beyond those of {@code head}. */
-  private CompletableFuture<Void> askOneVoter(
-      CallContext callContext, Checkpoint head, int bankId, UUID key, LookupResults results) {
-    return reads
-        .readProvenEntries(
-            callContext,
-            () -> router.findSettledBankSession(bankId),
-            head,
-            TransferLookup.createCall(bankId, List.of(key), 0),
-            reply -> reply.getTransferStatuses().getRecorded(),
-            entries -> entries)
-        .thenAccept(
-            entries -> {
-              for (EntryReceipt entry : entries.value()) {
-                if (entry instanceof TransferReceipt receipt
-                    && receipt.listRecordedIds(bankId).contains(key)) {
-                  results.onRecorded(key, receipt);
-                }
-              }
-            });
-  }
-
-  private CompletableFuture<Optional<LookupResults>> pollVoters(
-      CallContext callContext, int bankId, List<UUID> keys, LookupResults results) {
-    List<UUID> openKeys = keys.stream().filter(key -> !results.isDecided(key)).toList();
-    if (openKeys.isEmpty()) {
-      return CompletableFuture.completedFuture(Optional.of(results));
-    }
-    ClusterSession session = router.findSettledBankSession(bankId);
-    if (session == null) {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
-    return results
-        .createLookup(session, trustedState, bankId, openKeys)
-        .start(scheduler, callContext)
-        .thenApply(isDecided -> isDecided ? Optional.of(results) : Optional.empty());
+    KeyReader reader = new KeyReader(this, callContext, head, bankId, keys, results);
+    return callContext.retryUntilPresent(scheduler, reader::attemptRead);
   }
 }

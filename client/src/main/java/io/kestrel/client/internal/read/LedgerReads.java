@@ -393,6 +393,18 @@ public final class LedgerReads {
       ClientFrame.Builder call,
       Function<ServerFrame, ProvenEntries> getAnswer,
       Function<List<EntryReceipt>, T> check) {
+    return readProvenEntries(callContext, route, FailoverCall.READ_TIMEOUT_NANOS, head, call, getAnswer, check);
+  }
+
+  /** Does the same, and also asks the next voter after {@code timeoutNanos}. */
+  public <T> CompletableFuture<Verified<T>> readProvenEntries(
+      CallContext callContext,
+      Supplier<@Nullable ClusterSession> route,
+      long timeoutNanos,
+      @Nullable Checkpoint head,
+      ClientFrame.Builder call,
+      Function<ServerFrame, ProvenEntries> getAnswer,
+      Function<List<EntryReceipt>, T> check) {
     ReadBasis basis = new ReadBasis(trustedState);
     if (head != null) {
       callContext.setSpreadOffset(spreadReadCount++ / SPREAD_RUN_LENGTH);
@@ -401,7 +413,7 @@ public final class LedgerReads {
         scheduler,
         callContext,
         route,
-        FailoverCall.READ_TIMEOUT_NANOS,
+        timeoutNanos,
         new FailoverCall.Exchange<Verified<T>>() {
           private @Nullable Certified<Checkpoint> certifiedHead;
 

@@ -248,6 +248,11 @@ public final class BankQueue {
     }
   }
 
+  /** Returns false from {@link #resetAdmission} until the next check starts. */
+  boolean hasAdmissionCheck() {
+    return checkedSession != null;
+  }
+
   /** Makes the next request wait for a new admission check. */
   void resetAdmission() {
     if (runningCheck != null) {

@@ -1,5 +1,10 @@
 package io.kestrel.client.internal.submission;
 
+import io.kestrel.client.internal.session.Failures;
+import java.util.function.Predicate;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.internal.legacy.LegacyClaims;
@@ -20,15 +25,21 @@ import java.util.UUID;
 
 /**
  * Consults a bank's history from before 0.4.0, before one of its transfers is first sent
- * (journal/former-keys.md). It looks up the transfer's keys and its {@link FormerKeys}, with one
- * look-up at a time for each bank. A bank that started migrated needs none. Runs on the
- * connection's thread.
+ * (journal/former-keys.md). It looks up the transfer's keys and its {@link FormerKeys}. A bank that
+ * started migrated needs no look-up. A transfer whose look-up fails is deferred: it leaves its bank's
+ * queue, and is retried separately, so that it delays no other. Runs on the connection's thread.
  */
 public final class HistoryCheck {
+  private static final int MAX_BATCH_COUNT = AbsenceStatement.MAX_ID_COUNT / Submission.MAX_LOOKUP_KEY_COUNT;
+  private static final Outcome DEADLINE_REFUSAL =
+      new Outcome.Refused(ErrorCode.DEADLINE_EXCEEDED, "not sent before its deadline: the voters cannot look up its keys in the bank's history");
+
   private final Scheduler scheduler;
   private final TrustedState trustedState;
   private final PaymentFollower follower;
   private final Set<BankQueue> banksWithLookup = new HashSet<>();
+  private final Set<BankQueue> banksWithRetry = new HashSet<>();
+  private final Map<BankQueue, Set<Submission>> deferredByBank = new LinkedHashMap<>();
 
   public HistoryCheck(Scheduler scheduler, TrustedState trustedState, PaymentFollower follower) {
     this.scheduler = scheduler;
@@ -47,27 +58,82 @@ public final class HistoryCheck {
     if (banksWithLookup.contains(bank)) {
       return false;
     }
-    List<Submission> batch =
-        bank.listUncheckedSubmissions(
-            AbsenceStatement.MAX_ID_COUNT / Submission.MAX_LOOKUP_KEY_COUNT);
-    List<UUID> keys =
-        batch.stream()
-            .flatMap(submission -> submission.listHistoryKeys().stream())
-            .distinct()
-            .toList();
-    if (keys.isEmpty()) {
+    List<Submission> batch = bank.listUncheckedSubmissions(MAX_BATCH_COUNT);
+    if (batch.stream().allMatch(submission -> submission.listHistoryKeys().isEmpty())) {
       batch.forEach(Submission::markHistoryChecked);
       return true;
     }
     banksWithLookup.add(bank);
-    startLookup(session, batch, keys, onFinished);
+    startLookup(
+        session,
+        batch,
+        () -> {
+          banksWithLookup.remove(bank);
+          deferUnchecked(bank, batch);
+          onFinished.run();
+        });
     return false;
   }
 
+  private void deferUnchecked(BankQueue bank, List<Submission> batch) {
+    Set<Submission> unchecked = new HashSet<>(batch);
+    unchecked.removeIf(Submission::isHistoryChecked);
+    if (!unchecked.isEmpty() && bank.hasAdmissionCheck()) {
+      deferredByBank
+          .computeIfAbsent(bank, key -> new LinkedHashSet<>())
+          .addAll(bank.takeSubmissionsIf(unchecked::contains));
+    }
+  }
+
+  /**
+   * Retries the deferred submissions. Returns those that must return to their queue: to be sent, or
+   * to share its refusal.
+   */
+  List<Submission> onTick(Router router) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    takeDeferredIf(submission -> submission.isFinished() || submission.getRemainingNanos(nowNanos) <= 0)
+        .forEach(submission -> submission.finish(DEADLINE_REFUSAL));
+    List<Submission> returning =
+        takeDeferredIf(
+            submission ->
+                submission.isHistoryChecked()
+                    || !submission.getBank().mayHaveHistory()
+                    || !submission.getBank().hasAdmissionCheck()
+                    || router.findBankWriteRefusal(submission.getBankId()) != null);
+    deferredByBank.forEach(
+        (bank, deferred) -> {
+          ClusterSession session = router.findBankSession(bank.getBankId());
+          if (session != null && banksWithRetry.add(bank)) {
+            List<Submission> batch = deferred.stream().limit(MAX_BATCH_COUNT).toList();
+            // Round-robin order keeps undecidable keys from starving the others.
+            batch.forEach(deferred::remove);
+            deferred.addAll(batch);
+            startLookup(session, batch, () -> banksWithRetry.remove(bank));
+          }
+        });
+    return returning;
+  }
+
+  void close() {
+    takeDeferredIf(submission -> true).forEach(submission -> submission.refuse(Failures.CLOSED));
+  }
+
+  private List<Submission> takeDeferredIf(Predicate<Submission> condition) {
+    List<Submission> taken = new ArrayList<>();
+    for (Set<Submission> deferred : deferredByBank.values()) {
+      List<Submission> matches = deferred.stream().filter(condition).toList();
+      matches.forEach(deferred::remove);
+      taken.addAll(matches);
+    }
+    deferredByBank.values().removeIf(Set::isEmpty);
+    return taken;
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void startLookup(
-      ClusterSession session, List<Submission> batch, List<UUID> keys, Runnable onFinished) {
+  private void startLookup(ClusterSession session, List<Submission> batch, Runnable onFinished) {
     BankQueue bank = batch.get(0).getBank();
+    List<UUID> keys =
+        batch.stream().flatMap(submission -> submission.listHistoryKeys().stream()).distinct().toList();
     LookupResults results = new LookupResults();
     results
         .createLookup(session, trustedState, bank.getBankId(), keys)
@@ -83,7 +149,6 @@ public final class HistoryCheck {
                         // The admission check refuses the queue if the key was revoked.
                         bank.resetAdmission();
                       }
-                      banksWithLookup.remove(bank);
                       onFinished.run();
                     }));
   }

@@ -1,5 +1,6 @@
 package io.kestrel.client.internal.submission;
 
+import java.util.ArrayList;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.internal.legacy.ResendCheck;
@@ -340,7 +341,8 @@ public final class Submitter {
       bank.shedBacklog(nowNanos, submission -> refusals.refuseSubmission(submission, OVERLOAD));
       bank.refuseOverdue(nowNanos, () -> OVERLOAD_CAUSE);
     }
-    List<Submission> deferred = refusals.onTick();
+    List<Submission> deferred = new ArrayList<>(refusals.onTick());
+    deferred.addAll(historyCheck.onTick(router));
     for (int index = deferred.size() - 1; index >= 0; index--) {
       BankQueue bank = deferred.get(index).getBank();
       bank.requeueSubmission(deferred.get(index));
@@ -364,6 +366,7 @@ public final class Submitter {
     lingeringBanks.forEach(bank -> bank.refuseAll(Failures.CLOSED));
     blockedBanks.forEach(bank -> bank.refuseAll(Failures.CLOSED));
     readyBanks.forEach(bank -> bank.refuseAll(Failures.CLOSED));
+    historyCheck.close();
     refusals.close();
     tracker.close();
     follower.close();

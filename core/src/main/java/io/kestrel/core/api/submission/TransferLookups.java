@@ -95,7 +95,8 @@ public final class TransferLookups {
   private void findPositions(Call call, List<TransferKey> keys, Consumer<long[]> onFound) {
     Consumer<long[]> finish =
         positions -> {
-          if (TransferIdIndex.hasUnresolved(positions)) {
+          // Beside a resolved key, an unresolved one stays undecided.
+          if (Arrays.stream(positions).allMatch(position -> position == TransferIdIndex.UNRESOLVED)) {
             throw new CallException(
                 ErrorCode.CATCHING_UP,
                 "this replica cannot read the ID runs of bankId=%d now; use another replica"
@@ -120,11 +121,12 @@ public final class TransferLookups {
     // After a restart the index may be ahead of execution; such an ID stays undecided.
     // So does one with an unknown position.
     long size = state.getSize();
+    long maxEntryCount = Integer.toUnsignedLong(call.getFrame().getFindTransfers().getMaxEntryCount());
     long[] recorded =
         Arrays.stream(positions)
             .filter(position -> position >= 0 && position < size)
             .sorted()
-            .distinct()
+            .distinct().limit(maxEntryCount == 0 ? positions.length : maxEntryCount)
             .toArray();
     steps.provePage(
         call,
