@@ -105,4 +105,12 @@ The SDK had paid the 20,024,376 entries, for the same bank. That bank started mi
 
 The 24 files added 25 entries to the empty ledger: one each, and the key policy.
 
+A third run, at `81020754`, had the same set-up on 12 cores of its own, 20.1 million entries, and three alternating runs after one warm-up. Each file added one entry.
+
+| file | empty ledger | 20 million entries | change |
+| --- | --- | --- | --- |
+| CSV | 1.58 s (1.53–1.66) | 1.58 s (1.54–1.79) | 0% |
+| `--batch` | 1.62 s (1.59–1.68) | 1.74 s (1.68–1.85) | +7% |
+| pacs.008 | 2.08 s (1.82–2.32) | 2.12 s (1.95–2.19) | +2% |
+
 A CSV file of a million rows with `-Xmx192m`, on one region of 4 replicas, took 60.6 s and 60.5 s, and 52.8 s with 0.3.0 between those runs. The client used 52, 51 and 48 s of CPU time. Other tests shared the 4 cores, so this needs a clean repeat.

@@ -1,23 +1,21 @@
 package io.kestrel.client;
 
-import io.kestrel.protocol.api.TransferStatuses;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.scripted.ScriptedReplica;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.api.TransferStatuses;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.CompletionException;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads of many pages advance on a slow link, and beside a voter that sends short pages. */
 class PagedReadTest extends ScriptedTestBase {
@@ -78,9 +76,20 @@ class PagedReadTest extends ScriptedTestBase {
     }
     ServerFrame emptyPage =
         ServerFrame.newBuilder()
-            .setTransferStatuses(TransferStatuses.newBuilder().setRecorded(network.proveEntries(getHome(), 100, 0, 100, List.of())))
+            .setTransferStatuses(
+                TransferStatuses.newBuilder()
+                    .setRecorded(network.proveEntries(getHome(), 100, 0, 100, List.of())))
             .build();
-    getHome().getVoters().forEach(voter -> voter.overrideCalls(call -> call.hasFindTransfers() && call.getFindTransfers().getAbsentBeforeMillis() == 0 ? emptyPage : null));
+    getHome()
+        .getVoters()
+        .forEach(
+            voter ->
+                voter.overrideCalls(
+                    call ->
+                        call.hasFindTransfers()
+                                && call.getFindTransfers().getAbsentBeforeMillis() == 0
+                            ? emptyPage
+                            : null));
 
     assertThat(await(openBank(createBuilder()).findTransfers(ids)).value()).hasSize(100);
   }

@@ -24,7 +24,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RefusalTest extends ScriptedTestBase {
   private static final Duration LIFETIME = ClientSettings.DEFAULT.requestLifetime();
@@ -324,7 +323,10 @@ class RefusalTest extends ScriptedTestBase {
       connection.close();
     }
 
-    assertRefused(unchecked, closesConnection ? ErrorCode.CONNECTION_CLOSED : ErrorCode.DEADLINE_EXCEEDED, Duration.ofSeconds(2));
+    assertRefused(
+        unchecked,
+        closesConnection ? ErrorCode.CONNECTION_CLOSED : ErrorCode.DEADLINE_EXCEEDED,
+        Duration.ofSeconds(2));
   }
 
   @Test

@@ -10,9 +10,10 @@ import java.util.List;
 /**
  * A Bloom filter of sent IDs and their latest expiry, which a {@link ClientState} carries if its
  * store has no durable {@link SentIds}. A false positive makes a refusal wait for a proof of
-* absence. Immutable.
+ * absence. Immutable.
  *
- * <p>It is a scalable filter: consecutive segments of one bit set, of increasing size. A key is in one segment, so the union of two filters is that of their bits.
+ * <p>It is a scalable filter: consecutive segments of one bit set, of increasing size. A key is in
+ * one segment, so the union of two filters is that of their bits.
  */
 public final class SentIdFilter implements Encodable {
   /** Takes keys until {@code maxSetCount} of its bits are set. */
@@ -23,7 +24,10 @@ public final class SentIdFilter implements Encodable {
 
     /** The first segment has the layout of release 0.3.0. The others use double hashing. */
     int computeBitIndex(long key, int hashIndex) {
-      long hash = offset == 0 ? key >>> (hashIndex * FIRST_INDEX_BIT_COUNT) : key + hashIndex * ((key >>> Integer.SIZE) | 1);
+      long hash =
+          offset == 0
+              ? key >>> (hashIndex * FIRST_INDEX_BIT_COUNT)
+              : key + hashIndex * ((key >>> Integer.SIZE) | 1);
       return offset + ((int) hash & (bitCount - 1));
     }
 
@@ -63,9 +67,11 @@ public final class SentIdFilter implements Encodable {
 
   private static List<Segment> createSegments() {
     int firstBitCount = 1 << FIRST_INDEX_BIT_COUNT;
-    List<Segment> segments = new ArrayList<>(List.of(new Segment(0, firstBitCount, 3, firstBitCount / 16)));
+    List<Segment> segments =
+        new ArrayList<>(List.of(new Segment(0, firstBitCount, 3, firstBitCount / 16)));
     for (int bitCount = 1 << 20; bitCount <= 1 << 24; bitCount *= 2) {
-      segments.add(new Segment(segments.get(segments.size() - 1).getEndIndex(), bitCount, 12, bitCount / 2));
+      segments.add(
+          new Segment(segments.get(segments.size() - 1).getEndIndex(), bitCount, 12, bitCount / 2));
     }
     return List.copyOf(segments);
   }

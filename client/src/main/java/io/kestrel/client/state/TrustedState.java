@@ -177,7 +177,9 @@ public final class TrustedState {
 
   /** Adds {@code ids} to the state's {@link SentIdFilter}, and completes like {@link #save}. */
   public CompletableFuture<Void> saveSentIds(int bankId, List<UUID> ids, long expiryMillis) {
-    state = state.withSentIds(state.sentIdFilter().withKeys(SentIds.computeKeys(bankId, ids), expiryMillis));
+    state =
+        state.withSentIds(
+            state.sentIdFilter().withKeys(SentIds.computeKeys(bankId, ids), expiryMillis));
     return save();
   }
 

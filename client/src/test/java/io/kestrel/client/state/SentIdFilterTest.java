@@ -20,8 +20,10 @@ class SentIdFilterTest {
 
     SentIdFilter decoded = ByteReader.decode(filter.toBytes(), SentIdFilter::decode);
 
-    assertThat(Arrays.stream(keys).filter(key -> decoded.findExpiryMillis(key) != 7).count()).isZero();
-    assertThat(random.longs(100_000).filter(key -> decoded.findExpiryMillis(key) > 0).count()).isLessThan(200);
+    assertThat(Arrays.stream(keys).filter(key -> decoded.findExpiryMillis(key) != 7).count())
+        .isZero();
+    assertThat(random.longs(100_000).filter(key -> decoded.findExpiryMillis(key) > 0).count())
+        .isLessThan(200);
   }
 
   @Test

@@ -1,23 +1,18 @@
 package io.kestrel.client.internal.lookup;
 
-import io.kestrel.client.internal.session.FailoverCall;
-import java.util.HashSet;
-import java.util.Set;
 import io.kestrel.client.EntryReceipt;
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.client.internal.read.LedgerReads;
+import io.kestrel.client.internal.read.PageSizer;
 import io.kestrel.client.internal.session.CallContext;
 import io.kestrel.client.internal.session.ClusterSession;
-import io.kestrel.client.internal.session.Router;
-import io.kestrel.client.state.TrustedState;
-import io.kestrel.protocol.receipt.AbsenceStatement;
+import io.kestrel.client.internal.session.FailoverCall;
 import io.kestrel.protocol.receipt.Checkpoint;
-import io.kestrel.protocol.runtime.Scheduler;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import io.kestrel.client.internal.read.PageSizer;
 
 /**
  * Decides the keys of one call. An absence needs f + 1 voters, but an entry only one. So a poll
@@ -41,7 +36,13 @@ final class KeyReader {
   /** Grows with the duration of the poll, which measures the link and not one voter. */
   private long pageTimeoutNanos = FailoverCall.READ_TIMEOUT_NANOS;
 
-  KeyReader(TransferReads owner, CallContext callContext, Checkpoint head, int bankId, List<UUID> keys, LookupResults results) {
+  KeyReader(
+      TransferReads owner,
+      CallContext callContext,
+      Checkpoint head,
+      int bankId,
+      List<UUID> keys,
+      LookupResults results) {
     this.owner = owner;
     this.callContext = callContext;
     this.head = head;
@@ -54,7 +55,8 @@ final class KeyReader {
   CompletableFuture<Optional<LookupResults>> attemptRead() {
     CompletableFuture<Void> read =
         keys.size() == 1 ? readPages().thenCompose(ignored -> pollVoters()) : pollVoters();
-    return read.thenApply(ignored -> listOpenKeys(1).isEmpty() ? Optional.of(results) : Optional.empty());
+    return read.thenApply(
+        ignored -> listOpenKeys(1).isEmpty() ? Optional.of(results) : Optional.empty());
   }
 
   private CompletableFuture<Void> pollVoters() {
@@ -64,14 +66,20 @@ final class KeyReader {
       return CompletableFuture.completedFuture(null);
     }
     TransferLookup lookup =
-        results.createLookup(session, owner.trustedState(), bankId, openKeys).limitEntries(hasReadPages ? 0 : MIN_PAGE_ENTRY_COUNT);
+        results
+            .createLookup(session, owner.trustedState(), bankId, openKeys)
+            .limitEntries(hasReadPages ? 0 : MIN_PAGE_ENTRY_COUNT);
     long startNanos = owner.scheduler().getMonotonicNanos();
     return lookup
         .start(owner.scheduler(), callContext)
-        .thenCompose(ignored -> {
- if (!lookup.hasReachedEntryLimit()) { return CompletableFuture.completedFuture(null); }
- pageTimeoutNanos += 2 * (owner.scheduler().getMonotonicNanos() - startNanos);
- return readPages(); });
+        .thenCompose(
+            ignored -> {
+              if (!lookup.hasReachedEntryLimit()) {
+                return CompletableFuture.completedFuture(null);
+              }
+              pageTimeoutNanos += 2 * (owner.scheduler().getMonotonicNanos() - startNanos);
+              return readPages();
+            });
   }
 
   /** Reads pages until no key is open, or a page decides under half of its keys. */
@@ -82,7 +90,8 @@ final class KeyReader {
     }
     return pageSizer
         .readPage(owner.scheduler(), entryCount -> askOneVoter(listOpenKeys(entryCount)))
-        .thenCompose(hasAdvanced -> hasAdvanced ? readPages() : CompletableFuture.completedFuture(null));
+        .thenCompose(
+            hasAdvanced -> hasAdvanced ? readPages() : CompletableFuture.completedFuture(null));
   }
 
   /** An entry needs no signature beyond those of {@code head}. */
@@ -92,7 +101,8 @@ final class KeyReader {
         .readProvenEntries(
             callContext,
             () -> owner.router().findSettledBankSession(bankId),
-pageTimeoutNanos, head,
+            pageTimeoutNanos,
+            head,
             TransferLookup.createCall(bankId, pageKeys, 0),
             reply -> reply.getTransferStatuses().getRecorded(),
             entries -> entries)
@@ -101,7 +111,9 @@ pageTimeoutNanos, head,
               Set<UUID> openKeys = new HashSet<>(pageKeys);
               for (EntryReceipt entry : entries.value()) {
                 if (entry instanceof TransferReceipt receipt) {
-                  receipt.listRecordedIds(bankId).stream().filter(openKeys::remove).forEach(key -> results.onRecorded(key, receipt));
+                  receipt.listRecordedIds(bankId).stream()
+                      .filter(openKeys::remove)
+                      .forEach(key -> results.onRecorded(key, receipt));
                 }
               }
               return 2 * openKeys.size() <= pageKeys.size();

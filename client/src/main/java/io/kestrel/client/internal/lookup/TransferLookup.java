@@ -119,8 +119,8 @@ public final class TransferLookup implements VoterPoll.Counter {
         if (entry instanceof TransferReceipt receipt) {
           for (UUID id : receipt.listRecordedIds(bankId)) {
             if (signersByOpenId.remove(id) != null) {
-recordedCount++;
- listener.onRecorded(id, receipt);
+              recordedCount++;
+              listener.onRecorded(id, receipt);
             }
           }
         }
@@ -133,7 +133,8 @@ recordedCount++;
     Configuration configuration = session.getConfiguration();
     int voterIndex = configuration.findVoterIndex(requireNonNull(link.getIdentityKey()));
     replyCount += voterIndex >= 0 && configuration.voters().get(voterIndex).complete() ? 1 : 0;
-    return signersByOpenId.isEmpty() || (hasReachedEntryLimit() && replyCount >= configuration.getWeakQuorumSize());
+    return signersByOpenId.isEmpty()
+        || (hasReachedEntryLimit() && replyCount >= configuration.getWeakQuorumSize());
   }
 
   /**

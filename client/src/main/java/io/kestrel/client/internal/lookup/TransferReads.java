@@ -1,17 +1,13 @@
 package io.kestrel.client.internal.lookup;
 
-import io.kestrel.client.EntryReceipt;
-import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.internal.read.LedgerReads;
 import io.kestrel.client.internal.session.CallContext;
-import io.kestrel.client.internal.session.ClusterSession;
 import io.kestrel.client.internal.session.Router;
 import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.receipt.AbsenceStatement;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.List;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 

@@ -393,7 +393,8 @@ public final class LedgerReads {
       ClientFrame.Builder call,
       Function<ServerFrame, ProvenEntries> getAnswer,
       Function<List<EntryReceipt>, T> check) {
-    return readProvenEntries(callContext, route, FailoverCall.READ_TIMEOUT_NANOS, head, call, getAnswer, check);
+    return readProvenEntries(
+        callContext, route, FailoverCall.READ_TIMEOUT_NANOS, head, call, getAnswer, check);
   }
 
   /** Does the same, and also asks the next voter after {@code timeoutNanos}. */

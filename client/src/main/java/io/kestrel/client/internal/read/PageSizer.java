@@ -6,9 +6,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 
 /**
- * Fits the consecutive pages of a read to the link, since one that outlasts the failover
- * timeout is sent by several voters. Only the time beyond the fastest page counts, so a long round
- * trip shrinks no page.
+ * Fits the consecutive pages of a read to the link, since one that outlasts the failover timeout is
+ * sent by several voters. Only the time beyond the fastest page counts, so a long round trip
+ * shrinks no page.
  */
 public final class PageSizer {
   private static final int DEFAULT_MIN_ENTRY_COUNT = 256;
@@ -29,7 +29,8 @@ public final class PageSizer {
   }
 
   /** Passes the next page's largest entry count to {@code read}, and measures its duration. */
-  public <T> CompletableFuture<T> readPage(Scheduler scheduler, IntFunction<CompletableFuture<T>> read) {
+  public <T> CompletableFuture<T> readPage(
+      Scheduler scheduler, IntFunction<CompletableFuture<T>> read) {
     long startNanos = scheduler.getMonotonicNanos();
     return read.apply(entryCount)
         .whenComplete((page, failure) -> resizePages(scheduler.getMonotonicNanos() - startNanos));

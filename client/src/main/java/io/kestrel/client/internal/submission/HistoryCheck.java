@@ -1,10 +1,5 @@
 package io.kestrel.client.internal.submission;
 
-import io.kestrel.client.internal.session.Failures;
-import java.util.function.Predicate;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import java.util.LinkedHashMap;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.internal.legacy.LegacyClaims;
@@ -12,27 +7,36 @@ import io.kestrel.client.internal.lookup.FormerKeys;
 import io.kestrel.client.internal.lookup.LookupResults;
 import io.kestrel.client.internal.session.CallContext;
 import io.kestrel.client.internal.session.ClusterSession;
+import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.internal.session.Router;
 import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.receipt.AbsenceStatement;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /**
  * Consults a bank's history from before 0.4.0, before one of its transfers is first sent
  * (journal/former-keys.md). It looks up the transfer's keys and its {@link FormerKeys}. A bank that
- * started migrated needs no look-up. A transfer whose look-up fails is deferred: it leaves its bank's
- * queue, and is retried separately, so that it delays no other. Runs on the connection's thread.
+ * started migrated needs no look-up. A transfer whose look-up fails is deferred: it leaves its
+ * bank's queue, and is retried separately, so that it delays no other. Runs on the connection's
+ * thread.
  */
 public final class HistoryCheck {
-  private static final int MAX_BATCH_COUNT = AbsenceStatement.MAX_ID_COUNT / Submission.MAX_LOOKUP_KEY_COUNT;
+  private static final int MAX_BATCH_COUNT =
+      AbsenceStatement.MAX_ID_COUNT / Submission.MAX_LOOKUP_KEY_COUNT;
   private static final Outcome DEADLINE_REFUSAL =
-      new Outcome.Refused(ErrorCode.DEADLINE_EXCEEDED, "not sent before its deadline: the voters cannot look up its keys in the bank's history");
+      new Outcome.Refused(
+          ErrorCode.DEADLINE_EXCEEDED,
+          "not sent before its deadline: the voters cannot look up its keys in the bank's history");
 
   private final Scheduler scheduler;
   private final TrustedState trustedState;
@@ -91,7 +95,8 @@ public final class HistoryCheck {
    */
   List<Submission> onTick(Router router) {
     long nowNanos = scheduler.getMonotonicNanos();
-    takeDeferredIf(submission -> submission.isFinished() || submission.getRemainingNanos(nowNanos) <= 0)
+    takeDeferredIf(
+            submission -> submission.isFinished() || submission.getRemainingNanos(nowNanos) <= 0)
         .forEach(submission -> submission.finish(DEADLINE_REFUSAL));
     List<Submission> returning =
         takeDeferredIf(
@@ -133,7 +138,10 @@ public final class HistoryCheck {
   private void startLookup(ClusterSession session, List<Submission> batch, Runnable onFinished) {
     BankQueue bank = batch.get(0).getBank();
     List<UUID> keys =
-        batch.stream().flatMap(submission -> submission.listHistoryKeys().stream()).distinct().toList();
+        batch.stream()
+            .flatMap(submission -> submission.listHistoryKeys().stream())
+            .distinct()
+            .toList();
     LookupResults results = new LookupResults();
     results
         .createLookup(session, trustedState, bank.getBankId(), keys)

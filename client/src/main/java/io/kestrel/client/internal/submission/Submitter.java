@@ -1,6 +1,5 @@
 package io.kestrel.client.internal.submission;
 
-import java.util.ArrayList;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.internal.legacy.ResendCheck;
@@ -14,6 +13,7 @@ import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -96,7 +96,8 @@ public final class TransferLookups {
     Consumer<long[]> finish =
         positions -> {
           // Beside a resolved key, an unresolved one stays undecided.
-          if (Arrays.stream(positions).allMatch(position -> position == TransferIdIndex.UNRESOLVED)) {
+          if (Arrays.stream(positions)
+              .allMatch(position -> position == TransferIdIndex.UNRESOLVED)) {
             throw new CallException(
                 ErrorCode.CATCHING_UP,
                 "this replica cannot read the ID runs of bankId=%d now; use another replica"
@@ -121,12 +122,14 @@ public final class TransferLookups {
     // After a restart the index may be ahead of execution; such an ID stays undecided.
     // So does one with an unknown position.
     long size = state.getSize();
-    long maxEntryCount = Integer.toUnsignedLong(call.getFrame().getFindTransfers().getMaxEntryCount());
+    long maxEntryCount =
+        Integer.toUnsignedLong(call.getFrame().getFindTransfers().getMaxEntryCount());
     long[] recorded =
         Arrays.stream(positions)
             .filter(position -> position >= 0 && position < size)
             .sorted()
-            .distinct().limit(maxEntryCount == 0 ? positions.length : maxEntryCount)
+            .distinct()
+            .limit(maxEntryCount == 0 ? positions.length : maxEntryCount)
             .toArray();
     steps.provePage(
         call,
