@@ -11,8 +11,8 @@
 **Signing stays synchronous.** One signature covers all waiting transfers of a bank, so a slow token makes requests larger. A connection has one thread and could not use a session pool.
 Each signer has one session and one thread. That thread exists because a native call cannot be interrupted: a hung token would otherwise stop a connection's receipts and timeouts.
 
-**Cost.** A verified signature took 355 µs with SoftHSM on Java 17, in the last of three loops of 2,000. The gateway [keeps its throughput, but its p99 rises](../docs/hsm.md#throughput).
-The cause is not established. SoftHSM opens and locks two files per signature, and the connection's thread waits meanwhile; asynchronous signing has not been tried.
+**Cost.** A verified signature took 355 µs with SoftHSM on Java 17, in the last of three loops of 2,000. The gateway [keeps its throughput](../docs/hsm.md#throughput).
+Its p99 rose by 13 to 193 ms with the token on a busy disk, and by at most 6 ms in a later series on tmpfs. The probable cause is that SoftHSM opens and locks two files per signature, and the connection's thread waits meanwhile; asynchronous signing has not been tried.
 
 **Recovery** tries the open session, a new session, and then `C_Finalize` with `C_Initialize`. Handles restart at 1 after that, so each records the library's generation.
 Every signature is verified, because a replaced token can hold another key under the same label.
