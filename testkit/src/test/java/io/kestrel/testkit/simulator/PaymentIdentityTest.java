@@ -26,6 +26,18 @@ final class PaymentIdentityTest extends PaymentScenario {
   }
 
   @Test
+  void lookupFindsManyRecordedIdsAmongAbsentOnes() {
+    List<UUID> ids = IntStream.range(0, 600).mapToObj(index -> new UUID(9, index)).toList();
+    List<UUID> paidIds = ids.stream().filter(id -> id.getLeastSignificantBits() % 3 != 0).toList();
+    paidIds.stream()
+        .map(id -> startSubmission(bank, createPayment(id, 1, "")))
+        .toList()
+        .forEach(call -> assertSaved(await(call), OK));
+
+    assertThat(await(bank.findTransfers(ids)).value()).containsOnlyKeys(paidIds);
+  }
+
+  @Test
   void everyKeyThatAResendAddsLeadsToTheFirstEntry() {
     long position = assertSaved(submitTransfer(createPayment(TX_ID, null)), OK);
 
