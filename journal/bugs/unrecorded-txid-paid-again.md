@@ -19,3 +19,8 @@ A missing, corrupt or foreign index refuses the transfer. A payment file has the
 
 **Tests.** `BankMigrationTest.possibleResendUnderANewUetrNeedsAConfirmation` and `onlyANewUetrWithATxIdNeedsTheResendIndex`, `UetrOnlyResendTest`, and `payment-identity.test.ts`.
 The other tests of a bank with a history now give their client an empty index; their assertions are unchanged.
+
+## Open
+
+From reading the code, not reproduced: a client assumes a history until f + 1 voters say that the bank started migrated, and the SDK stops asking at the first voter that denies it.
+That used to cost only look-ups. Now such a client refuses a new UETR and `TxId`, since it has no index. The SDK is affected only in an upgraded network. A fix reads the bank's signed identity before that refusal.
