@@ -181,7 +181,7 @@ public abstract sealed class AccountReader extends PrincipalClient
     return runSettlementRead(reader -> reader.readGroup(query));
   }
 
-  private <T> CompletableFuture<Verified<T>> runSettlementRead(
+  final <T> CompletableFuture<Verified<T>> runSettlementRead(
       Function<SettlementReader, CompletableFuture<T>> read) {
     return runRead(
         (callContext, head) ->

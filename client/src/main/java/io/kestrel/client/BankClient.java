@@ -21,6 +21,7 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.receipt.AbsenceStatement;
+import io.kestrel.protocol.receipt.SettlementQuery;
 import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.Group;
 import io.kestrel.protocol.transfer.KeyPolicy;
@@ -260,6 +261,18 @@ public final class BankClient extends AccountReader {
             core.getTransferReads()
                 .decideKeys(callContext, head, getBankId(), keys, new LookupResults())
                 .thenApply(results -> new Verified<>(results.getEntries(), head)));
+  }
+
+  /**
+   * Finds the settled payment or the reservation to this bank that {@code payerBankId} made under
+   * the ID or alternate ID {@code key}. It needs only this bank's region.
+   */
+  public CompletableFuture<Verified<Optional<TransferReceipt>>> findIncomingPayment(
+      int payerBankId, UUID key) {
+    ClientSettings.requireInRange("payerBankId", payerBankId, 0, Integer.MAX_VALUE);
+    SettlementQuery.IncomingPayment query =
+        new SettlementQuery.IncomingPayment(payerBankId, requireNonNull(key, "key"), getBankId());
+    return runSettlementRead(reader -> reader.findIncomingPayment(query));
   }
 
   /**

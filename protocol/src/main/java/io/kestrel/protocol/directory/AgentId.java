@@ -3,6 +3,7 @@ package io.kestrel.protocol.directory;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
+import java.util.Locale;
 import java.util.regex.Pattern;
 
 /**
@@ -14,7 +15,7 @@ public record AgentId(String text) implements Encodable {
   private static final int BIC_PREFIX_LENGTH = 8;
   private static final String HEAD_OFFICE_CODE = "XXX";
   private static final Pattern FORMAT =
-      Pattern.compile("[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{5}|[A-Za-z0-9._-]{1,35}:[!-~]{1,35}");
+      Pattern.compile("[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{5}|[A-Z0-9._-]{1,35}:[!-~]{1,35}");
 
   public AgentId {
     if (!FORMAT.matcher(text).matches()) {
@@ -24,14 +25,18 @@ public record AgentId(String text) implements Encodable {
     }
   }
 
-  /** Also accepts a BIC of 8 characters, which names the head office. */
+  /**
+   * Also accepts a BIC of 8 characters, which names the head office, and a clearing system's code
+   * in any letter case.
+   */
   public static AgentId parse(String text) {
+    int colonIndex = text.indexOf(':');
+    if (colonIndex >= 0) {
+      return new AgentId(
+          text.substring(0, colonIndex).toUpperCase(Locale.ROOT) + text.substring(colonIndex));
+    }
     return new AgentId(
-        text.length() == BIC_PREFIX_LENGTH
-                && !text.contains(":")
-                && FORMAT.matcher(text + HEAD_OFFICE_CODE).matches()
-            ? text + HEAD_OFFICE_CODE
-            : text);
+        FORMAT.matcher(text + HEAD_OFFICE_CODE).matches() ? text + HEAD_OFFICE_CODE : text);
   }
 
   public static AgentId decode(ByteReader reader) {

@@ -7,7 +7,10 @@ import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Hash;
 import java.util.UUID;
 
-/** Asks which entry decides the state of a reservation, of a transfer's returns, or of a group. */
+/**
+ * Asks which entry decides the state of a reservation, of a transfer's returns, of a group, or of
+ * an incoming payment.
+ */
 public sealed interface SettlementQuery extends Encodable {
   static SettlementQuery decode(ByteReader reader) {
     int tag = reader.readByte();
@@ -20,7 +23,12 @@ public sealed interface SettlementQuery extends Encodable {
               reader.readUuid(),
               Hash.decode(reader),
               reader.readLong());
-      default -> throw new DecodeException("query tag=" + tag + ", expected 1 to 3");
+      case IncomingPayment.TAG ->
+          new IncomingPayment(
+              reader.readNonNegativeInt("payerBankId"),
+              reader.readUuid(),
+              reader.readNonNegativeInt("payeeBankId"));
+      default -> throw new DecodeException("query tag=" + tag + ", expected 1 to 4");
     };
   }
 
@@ -53,6 +61,18 @@ public sealed interface SettlementQuery extends Encodable {
     public void encode(ByteWriter writer) {
       writer.writeByte(TAG).writeInt(submitterBankId).writeUuid(id);
       writer.write(termsHash).writeLong(expiryMillis);
+    }
+  }
+
+  /**
+   * The settled payment or the reservation to {@code payeeBankId} that has the payer's {@code key}.
+   */
+  record IncomingPayment(int payerBankId, UUID key, int payeeBankId) implements SettlementQuery {
+    private static final int TAG = 4;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(TAG).writeInt(payerBankId).writeUuid(key).writeInt(payeeBankId);
     }
   }
 }

@@ -56,6 +56,17 @@ public record SettlementReader(ConnectionCore core, CallContext callContext, Che
             });
   }
 
+  public CompletableFuture<Optional<TransferReceipt>> findIncomingPayment(
+      SettlementQuery.IncomingPayment query) {
+    return findPosition(query)
+        .thenCompose(
+            position ->
+                position < 0
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : proveEntries(query, List.of(position))
+                        .thenApply(receipts -> Optional.of(receipts.get(0))));
+  }
+
   private static GroupStatus describeGroup(TransferReceipt receipt) {
     boolean isSettled = receipt.getResult() == ResultCode.GROUP_SETTLED;
     return new GroupStatus(

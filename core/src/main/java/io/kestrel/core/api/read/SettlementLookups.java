@@ -21,6 +21,7 @@ import io.kestrel.protocol.receipt.SettlementQuery;
 import io.kestrel.protocol.receipt.SettlementStatement;
 import io.kestrel.protocol.transfer.Group;
 import io.kestrel.protocol.transfer.TransferKey;
+import io.kestrel.protocol.transfer.TransferKind;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -64,6 +65,7 @@ public record SettlementLookups(
         case SettlementQuery.LastReturn(long position) ->
             readNamedEntry(position, this::findLastReturn);
         case SettlementQuery.GroupEntry group -> findGroup(group);
+        case SettlementQuery.IncomingPayment payment -> findIncomingPayment(payment);
       }
     }
 
@@ -184,6 +186,31 @@ public record SettlementLookups(
             ErrorCode.PERMISSION_DENIED,
             "this call needs a bank that signed the group, or has an account in one of its legs");
       }
+    }
+
+    /** Any other use of the key counts as no entry, which reveals nothing about the payer's IDs. */
+    private void findIncomingPayment(SettlementQuery.IncomingPayment payment) {
+      if (!permissions.mayReadBank(payment.payeeBankId())) {
+        throw new CallException(
+            ErrorCode.PERMISSION_DENIED,
+            "payeeBankId=" + payment.payeeBankId() + ", expected the caller's bank");
+      }
+      findPosition(
+          TransferKey.create(payment.payerBankId(), payment.key()),
+          position ->
+              steps.runOnWorker(
+                  call,
+                  () -> isInPrefix(position) && isPaymentTo(position, payment.payeeBankId()),
+                  isFound -> reply(isFound ? position : Entry.NO_POSITION)));
+    }
+
+    private boolean isPaymentTo(long position, int bankId) {
+      return Entry.fromBytes(ProofPage.readEntry(store, position)) instanceof TransferEntry entry
+          && (entry.result() == ResultCode.RESERVED
+              || (entry.result() == ResultCode.OK
+                  && entry.transfer().getKind() == TransferKind.PAYMENT))
+          && entry.getPayeeBankId() == bankId
+          && !entry.hasCreditCopy();
     }
 
     private boolean ownsAccount(long accountId) {
