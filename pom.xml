@@ -28,8 +28,8 @@
     <module>server</module>
     <module>testkit</module>
     <module>command</module>
-    <module>gateway</module>
     <module>payment-files</module>
+    <module>gateway</module>
     <module>auditor</module>
     <module>cli</module>
     <module>tools</module>

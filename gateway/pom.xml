@@ -19,6 +19,10 @@
       <artifactId>kestrel-command</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-payment-files</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.eclipse.jetty</groupId>
       <artifactId>jetty-server</artifactId>
     </dependency>

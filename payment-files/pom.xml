@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>kestrel-payment-files</artifactId>
-  <description>Submits CSV and ISO 20022 pacs.008 payment files, and writes their results.</description>
+  <description>Submits CSV files and ISO 20022 messages, and writes their results.</description>
 
   <dependencies>
     <dependency>

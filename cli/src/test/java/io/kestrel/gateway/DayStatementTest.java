@@ -15,6 +15,7 @@ import io.kestrel.command.profile.ClientProfile;
 import io.kestrel.server.local.Polling;
 import io.kestrel.support.Json;
 import java.io.IOException;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -23,6 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -148,6 +150,34 @@ class DayStatementTest {
     assertThat(runAccountCommand("balance", "--date", "2020-01-01").output())
         .contains("with 0.00 EUR");
     assertThat(runAccountCommand("balance", "--before", 1_236).output()).contains("has -12.34 EUR");
+  }
+
+  @Test
+  void gatewayAndCommandWriteTheDayAsCamt053() throws IOException {
+    String statement =
+        IsoMessages.validateDocument(
+            runAccountCommand("statement", "--date", DATE, "--camt053").output());
+    List<String> pages = new ArrayList<>();
+    for (String path = ACCOUNT_PATH + "/camt053?date=" + DATE; path != null; ) {
+      HttpResponse<String> page = gateway.fetchResponse(path);
+      pages.add(IsoMessages.validateDocument(page.body()));
+      path = StringUtils.substringBetween(page.headers().firstValue("Link").orElse(""), "<", ">");
+    }
+    String pageText = String.join("", pages);
+
+    assertThat(IsoMessages.listValues(statement, "NtryRef"))
+        .isEqualTo(POSITIONS.stream().map(String::valueOf).toList())
+        .isEqualTo(IsoMessages.listValues(pageText, "NtryRef"));
+    assertThat(statement)
+        .contains(
+            "<Cd>OPBD</Cd></CdOrPrtry></Tp><Amt Ccy=\"EUR\">250.00</Amt><CdtDbtInd>DBIT",
+            "<Cd>CLBD</Cd></CdOrPrtry></Tp><Amt Ccy=\"EUR\">500.00</Amt><CdtDbtInd>DBIT")
+        .doesNotContain("CRDT");
+    assertThat(IsoMessages.listValues(pages.getLast(), "PgNb"))
+        .containsExactly(String.valueOf(pages.size()));
+    assertThat(IsoMessages.listValues(pageText, "LastPgInd"))
+        .containsOnlyOnce("true")
+        .endsWith("true");
   }
 
   @Test

@@ -80,6 +80,10 @@ final class GatewayProcess implements AutoCloseable {
     return sendRequest(createRequest(path));
   }
 
+  HttpResponse<String> fetchResponse(String path) throws IOException {
+    return client.sendAsync(createRequest(path).build(), BodyHandlers.ofString()).join();
+  }
+
   Reply sendPost(String path, String body) throws IOException {
     return sendRequest(createRequest(path).POST(BodyPublishers.ofString(body)));
   }

@@ -1,5 +1,6 @@
 package io.kestrel.command;
 
+import io.kestrel.support.InputException;
 import io.kestrel.support.Json;
 import java.io.Console;
 import java.io.PrintWriter;
@@ -44,6 +45,18 @@ public final class OutputOptions {
           "warning: cannot write to standard output; the outcome is: " + text.stripTrailing());
       command.commandLine().setOut(new PrintWriter(Writer.nullWriter()));
     }
+  }
+
+  /**
+   * Returns standard output, for the format that {@code optionName} selects. {@link
+   * #requireNoWriteError()} flushes it.
+   */
+  public Writer getWriter(String optionName) {
+    if (json) {
+      throw new InputException(
+          "both --json and %s are set, expected at most one".formatted(optionName));
+    }
+    return command.commandLine().getOut();
   }
 
   /** Fails the command if a result was lost, as on a full disk or a closed pipe. */

@@ -11,6 +11,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Signer;
+import io.kestrel.paymentfiles.EarlierPayments;
+import io.kestrel.paymentfiles.MessageService;
 import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -39,9 +41,15 @@ final class Gateway implements AutoCloseable {
   private final byte[] description = readDescription();
   private final ResponseWriter responseWriter = new ResponseWriter();
   private final HttpServer server;
+  private final MessageService messages;
 
   /** {@code token} permits every call, and {@code readToken} those with the method GET. */
-  Gateway(AccessToken token, @Nullable AccessToken readToken, BankClient bank, Signer signer)
+  Gateway(
+      AccessToken token,
+      @Nullable AccessToken readToken,
+      BankClient bank,
+      EarlierPayments.Factory earlierPayments,
+      Signer signer)
       throws IOException {
     this.token = token;
     this.readToken = readToken;
@@ -52,6 +60,9 @@ final class Gateway implements AutoCloseable {
     ReadRoutes reads = new ReadRoutes(bank);
     routes.addAll(submissions.listRoutes());
     routes.addAll(reads.listRoutes());
+    messages = new MessageService(bank, earlierPayments);
+    routes.addAll(
+        new MessageRoutes(messages, bodyReader, submissions, responseWriter, metrics).listRoutes());
     routes.addAll(new SettlementRoutes(bank, bodyReader, submissions, reads).listRoutes());
     // A feed's call may wait for entries, for the lock and for the replicas, and then be read
     // slowly.
@@ -190,5 +201,6 @@ final class Gateway implements AutoCloseable {
   @Override
   public void close() {
     server.close();
+    messages.close();
   }
 }

@@ -7,6 +7,7 @@ import io.kestrel.command.AddressConverter;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.profile.ConnectionOptions;
 import io.kestrel.command.profile.ProfileConnection;
+import io.kestrel.paymentfiles.migration.BankMigrateCommand;
 import io.kestrel.protocol.membership.HostPort;
 import io.kestrel.support.InputException;
 import java.io.IOException;
@@ -24,7 +25,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "gateway",
     description = {
-      "Serve a bank's transfers and reads over HTTP/JSON, until interrupted.",
+      "Serve a bank's transfers and reads over HTTP, as JSON or ISO 20022, until interrupted.",
       "It signs requests and verifies answers. GET /openapi.json describes it."
     },
     footer = "%nExample:%n  kestrel gateway --profile bank.toml --listen 127.0.0.1:7400")
@@ -91,7 +92,11 @@ public final class GatewayCommand implements Callable<Integer> {
               .formatted(readTokenFile));
     }
     return new Gateway(
-        token, readToken, connection.getBank(), connection.getProfile().readSigner());
+        token,
+        readToken,
+        connection.getBank(),
+        BankMigrateCommand.createSharedPaymentsFactory(connection),
+        connection.getProfile().readSigner());
   }
 
   private void startListening(Gateway gateway, InetSocketAddress address) {

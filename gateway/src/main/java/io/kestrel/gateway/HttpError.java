@@ -45,14 +45,18 @@ final class HttpError extends RuntimeException {
     try {
       return call.join();
     } catch (CompletionException exception) {
-      if (exception.getCause() instanceof KestrelException cause) {
-        throw new HttpError(
+      throw convertFailure(exception);
+    }
+  }
+
+  /** Returns the error for a failed call of the SDK, or {@code exception} for any other cause. */
+  static RuntimeException convertFailure(CompletionException exception) {
+    return exception.getCause() instanceof KestrelException cause
+        ? new HttpError(
             selectStatus(cause.getCode()),
             cause.getCode().name().toLowerCase(Locale.ROOT),
-            String.valueOf(cause.getMessage()));
-      }
-      throw exception;
-    }
+            String.valueOf(cause.getMessage()))
+        : exception;
   }
 
   static int selectStatus(ErrorCode code) {

@@ -3,6 +3,7 @@ package io.kestrel.gateway;
 import static io.kestrel.gateway.HttpError.awaitAnswer;
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_NO_CONTENT;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
@@ -19,17 +20,27 @@ import io.kestrel.command.view.DirectoryView;
 import io.kestrel.command.view.LookupView;
 import io.kestrel.command.view.StatementView;
 import io.kestrel.command.view.TransferView;
+import io.kestrel.paymentfiles.iso20022.AccountReportWriter;
+import io.kestrel.paymentfiles.iso20022.BookedEntry;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.receipt.Checkpoint;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
 /** The calls that read the ledger. Thread-safe. */
 final class ReadRoutes {
   private static final int MAX_PAGE_COUNT = 4096;
   private static final int DEFAULT_PAGE_COUNT = 100;
   private static final int MAX_WAIT_SECONDS = 30;
+
+  /** A {@code PgNb} has five digits. */
+  private static final int MAX_PAGE_NUMBER = 99_999;
 
   /** The SDK ends a page with the answer that reaches 4 MiB of large entries. */
   private static final int STATEMENT_BASE_BYTES = 5 << 20;
@@ -79,6 +90,15 @@ final class ReadRoutes {
             "from"),
         createRoute(
             "/v1/feed", this::readFeed, "from", "count", "wait_seconds", HttpCall.RECOVERY_COUNT),
+        createRoute(
+            "/v1/accounts/{account}/camt053", this::readCamt053, "date", "from", "page", "count"),
+        createRoute(
+            "/v1/camt054",
+            this::readCamt054,
+            "from",
+            "count",
+            "wait_seconds",
+            HttpCall.RECOVERY_COUNT),
         createRoute(
             "/v1/directory",
             _ ->
@@ -185,19 +205,104 @@ final class ReadRoutes {
             maxCount));
   }
 
+  private Response readCamt053(HttpCall call) throws IOException, InterruptedException {
+    LocalDate date = call.findDate("date");
+    if (date == null) {
+      throw HttpError.createMalformed("date is missing, expected a closed day such as 2027-01-31");
+    }
+    int pageNumber = (int) call.getNumber("page", 1, MAX_PAGE_NUMBER, 1);
+    int maxCount = (int) call.getNumber("count", 1, MAX_PAGE_COUNT, MAX_PAGE_COUNT);
+    try (var _ =
+        statementBytes.awaitUnits(
+            STATEMENT_BASE_BYTES + maxCount * STATEMENT_ENTRY_BYTES, bank.getTimeout())) {
+      DayStatement page = readDay(call, date, maxCount).value();
+      StringWriter text = new StringWriter();
+      AccountReportWriter writer =
+          AccountReportWriter.startStatement(text, page, pageNumber, !page.hasLaterEntries());
+      writer.writeStatementEntries(page);
+      writer.endReport();
+      if (page.hasLaterEntries()) {
+        setNextLink(
+            call,
+            "date="
+                + date
+                + "&from="
+                + page.nextPosition()
+                + "&page="
+                + (pageNumber + 1)
+                + "&count="
+                + maxCount);
+      }
+      return Response.createXml(HTTP_OK, text.toString());
+    }
+  }
+
+  private Response readCamt054(HttpCall call) throws InterruptedException {
+    return readFeedPage(
+        call,
+        (entries, nextPosition) -> {
+          setNextLink(
+              call,
+              "from="
+                  + nextPosition
+                  + "&recovery_count="
+                  + bank.getRecoveryCount()
+                  + "&count="
+                  + getPageCount(call)
+                  + "&wait_seconds="
+                  + getWaitSeconds(call));
+          List<BookedEntry> credits =
+              entries.stream().flatMap(entry -> Stream.ofNullable(entry.credit())).toList();
+          if (credits.isEmpty()) {
+            return Response.createXml(HTTP_NO_CONTENT, "");
+          }
+          StringWriter text = new StringWriter();
+          try {
+            AccountReportWriter.writeNotification(
+                text, credits, nextPosition, bank.getRecoveryCount());
+          } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+          }
+          return Response.createXml(HTTP_OK, text.toString());
+        });
+  }
+
+  private static void setNextLink(HttpCall call, String query) {
+    HttpExchange exchange = call.getExchange();
+    exchange.setResponseHeader(
+        "Link", "<" + exchange.getRawPath() + "?" + query + ">; rel=\"next\"");
+  }
+
   private Response readFeed(HttpCall call) throws InterruptedException {
+    return readFeedPage(
+        call,
+        (entries, nextPosition) ->
+            Response.createJson(
+                HTTP_OK,
+                new FeedPage(
+                    entries.stream().map(SharedFeed.FeedEntry::view).toList(),
+                    nextPosition,
+                    bank.getRecoveryCount())));
+  }
+
+  /** {@code formatter} takes the entries and the next position. */
+  private Response readFeedPage(
+      HttpCall call, BiFunction<List<SharedFeed.FeedEntry>, Long, Response> formatter)
+      throws InterruptedException {
     long firstPosition = call.getNumber("from", 0, Long.MAX_VALUE, 0);
     awaitAnswer(bank.checkPosition(firstPosition - 1, call.getRecoveryCount()));
-    Duration wait = Duration.ofSeconds(call.getNumber("wait_seconds", 0, MAX_WAIT_SECONDS, 0));
     return feed.readEntries(
         firstPosition,
         getPageCount(call),
-        wait,
-        entries -> {
-          long nextPosition = entries.isEmpty() ? firstPosition : entries.getLast().position() + 1;
-          return Response.createJson(
-              HTTP_OK, new FeedPage(entries, nextPosition, bank.getRecoveryCount()));
-        });
+        Duration.ofSeconds(getWaitSeconds(call)),
+        entries ->
+            formatter.apply(
+                entries,
+                entries.isEmpty() ? firstPosition : entries.getLast().view().position() + 1));
+  }
+
+  private static long getWaitSeconds(HttpCall call) {
+    return call.getNumber("wait_seconds", 0, MAX_WAIT_SECONDS, 0);
   }
 
   private Response readCheckpoint() {

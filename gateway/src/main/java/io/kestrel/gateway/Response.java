@@ -11,4 +11,8 @@ record Response(int status, String contentType, byte[] body) {
   static Response createJson(int status, Object value) {
     return new Response(status, JSON_TYPE, (Json.format(value) + "\n").getBytes(UTF_8));
   }
+
+  static Response createXml(int status, String document) {
+    return new Response(status, "application/xml", document.getBytes(UTF_8));
+  }
 }

@@ -10,6 +10,7 @@ import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
 import io.kestrel.command.Staleness;
 import io.kestrel.command.view.TransferView;
+import io.kestrel.paymentfiles.iso20022.BookedEntry;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves polls from the one feed that a bank may have on a connection. It keeps the latest entries,
  * so a repeated poll or a second consumer nearby does not reopen the feed. It keeps their views, of
- * under 1 KiB, since a receipt can retain 37 KB. Thread-safe.
+ * about 1 KiB, since a receipt can retain 37 KB. Thread-safe.
  */
 final class SharedFeed {
   // Above the most that the SDK returns at once, so no entry is dropped before it is served.
@@ -35,11 +36,14 @@ final class SharedFeed {
   /** The interval between two checks that the key is not revoked, and the timeout of each. */
   private static final Duration ACCESS_CHECK_INTERVAL = Duration.ofSeconds(1);
 
+  /** {@code credit} is null unless the entry paid this bank. */
+  record FeedEntry(TransferView view, @Nullable BookedEntry credit) {}
+
   private final BankClient bank;
   private final Lock lock = new ReentrantLock(true);
 
   // Guarded by the lock. The map holds every entry of the bank from firstPosition to endPosition.
-  private final NavigableMap<Long, TransferView> retainedEntries = new TreeMap<>();
+  private final NavigableMap<Long, FeedEntry> retainedEntries = new TreeMap<>();
   private long firstPosition;
   private long endPosition;
   private @Nullable Feed feed;
@@ -54,7 +58,7 @@ final class SharedFeed {
    * wait}. One {@code formatter} runs at a time, which bounds its memory.
    */
   Response readEntries(
-      long position, int maxCount, Duration wait, Function<List<TransferView>, Response> formatter)
+      long position, int maxCount, Duration wait, Function<List<FeedEntry>, Response> formatter)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + wait.toNanos();
     while (true) {
@@ -63,7 +67,7 @@ final class SharedFeed {
       }
       try {
         boolean isLastRead = System.nanoTime() - deadlineNanos >= 0;
-        List<TransferView> entries = readPage(position, maxCount, isLastRead);
+        List<FeedEntry> entries = readPage(position, maxCount, isLastRead);
         if (!entries.isEmpty()) {
           requireAccess();
         }
@@ -102,7 +106,7 @@ final class SharedFeed {
     retainedEntries.clear();
   }
 
-  private List<TransferView> readPage(long position, int maxCount, boolean isLastRead) {
+  private List<FeedEntry> readPage(long position, int maxCount, boolean isLastRead) {
     if (feed == null || position < firstPosition || position > endPosition) {
       closeFeed();
       feed = bank.openFeed(position, bank.getRecoveryCount());
@@ -139,7 +143,9 @@ final class SharedFeed {
   }
 
   private void retainEntry(TransferReceipt entry) {
-    retainedEntries.put(entry.getPosition(), TransferView.create(entry));
+    retainedEntries.put(
+        entry.getPosition(),
+        new FeedEntry(TransferView.create(entry), BookedEntry.findCredit(entry, bank.getBankId())));
     endPosition = entry.getPosition() + 1;
     if (retainedEntries.size() > MAX_RETAINED_COUNT) {
       firstPosition = retainedEntries.pollFirstEntry().getKey() + 1;

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 
 /** The calls that submit and cancel transfers. Thread-safe. */
 final class SubmissionRoutes {
-  private static final int HTTP_UNPROCESSABLE = 422;
+  static final int HTTP_UNPROCESSABLE = 422;
 
   record BatchResult(int settledCount, List<OutcomeView> outcomes) {}
 

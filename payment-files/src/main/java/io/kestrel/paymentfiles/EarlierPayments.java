@@ -24,6 +24,13 @@ public interface EarlierPayments extends AutoCloseable {
   /** Opens the earlier payments of a migrated bank. */
   interface Factory {
     EarlierPayments openPayments(LedgerClient bank, long migrationPosition, FileOptions options);
+
+    /** Opens nothing for a bank that started migrated. */
+    default EarlierPayments openIfPresent(
+        LedgerClient bank, LedgerClient.BankStatus status, FileOptions options) {
+      long migrationPosition = status.migrationPosition().orElseThrow();
+      return migrationPosition == 0 ? NONE : openPayments(bank, migrationPosition, options);
+    }
   }
 
   default BatchHistory readBatch(NamedBatch batch, InstructionSpool spool) throws IOException {

@@ -1,7 +1,11 @@
 package io.kestrel.paymentfiles;
 
+import io.kestrel.command.DurationConverter;
+import io.kestrel.protocol.transfer.Action;
+import io.kestrel.support.InputException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +18,8 @@ public final class FileOptions {
       required = true,
       paramLabel = "FILE",
       description =
-          "A CSV file with the columns id, from, to, amount and currency, or a pacs.008.001.08"
-              + " message in *.xml.")
+          "A CSV file with the columns id, from, to, amount and currency, or an ISO 20022 message"
+              + " in *.xml: pacs.008, pacs.009, pacs.004, pacs.028 or pacs.002.")
   Path file;
 
   @Option(
@@ -80,9 +84,54 @@ public final class FileOptions {
   boolean isUnchanged;
 
   @Option(
+      names = "--reserve-for",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description =
+          "For a pacs.008 or pacs.009: hold each amount until the payee's bank answers, for at most"
+              + " this time, such as 7s.")
+  @Nullable Duration reservationDuration;
+
+  @Option(
+      names = "--match",
+      description =
+          "As the payee's bank: pay nothing, and compare the payer's pacs.008 or pacs.009 with the"
+              + " credits.")
+  boolean isMatch;
+
+  @Option(
       names = "--dry-run",
       description = "Validate the file and print its totals, with no connection.")
   boolean isDryRun;
+
+  /**
+   * Returns the options of a message that is not in a file. {@code isConfirmedNew} has the effect
+   * of {@code --skip-history}.
+   */
+  public static FileOptions createForMessage(
+      boolean isMatch, @Nullable Duration reservationDuration, boolean isConfirmedNew) {
+    FileOptions options = new FileOptions();
+    options.isMatch = isMatch;
+    options.reservationDuration = reservationDuration;
+    options.skipsHistory = isConfirmedNew;
+    return options;
+  }
+
+  /** Throws {@link InputException} for an option that does not apply to the input. */
+  void validateMode(boolean isCreditTransferMessage) {
+    boolean reserves = reservationDuration != null;
+    if ((isMatch && reserves) || ((isMatch || reserves) && !isCreditTransferMessage)) {
+      throw new InputException(
+          "a reservation or a match needs a pacs.008 or a pacs.009, and excludes the other");
+    }
+    if (reservationDuration != null
+        && (reservationDuration.toMillis() < 1
+            || reservationDuration.toMillis() > Action.Reservation.MAX_DURATION_MILLIS)) {
+      throw new InputException(
+          "--reserve-for is %d ms, expected 1 ms to 30 days"
+              .formatted(reservationDuration.toMillis()));
+    }
+  }
 
   public boolean isDryRun() {
     return isDryRun;

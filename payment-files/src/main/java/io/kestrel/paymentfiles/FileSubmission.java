@@ -7,9 +7,14 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentResolver;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.command.CommandFailure;
+import io.kestrel.paymentfiles.iso20022.RefusalException;
+import io.kestrel.paymentfiles.iso20022.Route;
+import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.support.InputException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,11 +22,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a validated payment file against the ledger. */
@@ -36,6 +43,9 @@ final class FileSubmission {
   private final long rowsHash;
   private final SubmissionWindow window;
   private final @Nullable String stopReason;
+  private final RowRouter router;
+  private final @Nullable Duration reservationDuration;
+  private final long startMillis = System.currentTimeMillis();
   private int answeredCount;
 
   /** Set by the first failed read. No read follows it, since each would wait for a timeout. */
@@ -55,6 +65,8 @@ final class FileSubmission {
     this.spool = spool;
     this.batch = batch;
     this.earlierPayments = earlierPayments;
+    router = new RowRouter(bank);
+    reservationDuration = options.reservationDuration;
     stopReason =
         status.staleness() == null
             ? null
@@ -65,12 +77,7 @@ final class FileSubmission {
       planner = rows -> rows.stream().map(rowPlanner).toList();
       rowsHash = batchPlanner.getRowsHash();
     } else {
-      planner =
-          status.keyPolicy() == KeyPolicy.UETR_ONLY
-              ? rows ->
-                  earlierPayments.planRows(
-                      rows.stream().map(row -> row.withKeys(row.transfer().id(), null)).toList())
-              : earlierPayments::planRows;
+      planner = earlierPayments::planRows;
       batchPlanner = null;
       rowsHash = spool.getIdSetHash();
     }
@@ -85,6 +92,40 @@ final class FileSubmission {
     if (stopReason != null) {
       window.stopSending();
     }
+  }
+
+  /**
+   * Checks that the bank can submit {@code spool}, and records its key policy at its first TxId.
+   * Errors name the input {@code sourceName}.
+   */
+  static LedgerClient.BankStatus prepareBank(
+      LedgerClient bank, InstructionSpool spool, String sourceName) throws InterruptedException {
+    LedgerClient.BankStatus status = readValidStatus(bank, spool, sourceName);
+    if (spool.hasTxId() && status.keyPolicy() == null && status.staleness() == null) {
+      // Another process may choose first, so the status is read again.
+      bank.chooseKeyPolicy(KeyPolicy.UETR_AND_TX_ID);
+      return readValidStatus(bank, spool, sourceName);
+    }
+    return status;
+  }
+
+  /** Returns a stale status only once the bank's timeout has passed. */
+  private static LedgerClient.BankStatus readValidStatus(
+      LedgerClient bank, InstructionSpool spool, String sourceName) throws InterruptedException {
+    LedgerClient.BankStatus status =
+        Retries.repeatWhile(
+            bank::readStatus, answer -> answer.staleness() != null, bank.getTimeout());
+    if (status.migrationPosition().isEmpty()) {
+      throw new CommandFailure(
+          "nothing was sent, since the bank is not migrated; upgrade all of its programs, and then"
+              + " run 'kestrel bank migrate' (docs/upgrades.md)");
+    }
+    String keyError = spool.findKeyError(status.keyPolicy());
+    if (keyError != null) {
+      throw new InputException(
+          "%s is invalid, and nothing was sent:\n  %s".formatted(sourceName, keyError));
+    }
+    return status;
   }
 
   private CompletableFuture<Outcome> submitRow(Instruction row) {
@@ -106,11 +147,41 @@ final class FileSubmission {
   }
 
   private Transfer createTransfer(Instruction row) {
-    return FileTag.createForRow(row, rowsHash).attachTo(row.transfer());
+    Transfer transfer = FileTag.createForRow(row, rowsHash).attachTo(row.transfer());
+    if (transfer.alternateId() == null
+        && row.identifiers() instanceof Identifiers.Transaction ids
+        && ids.uetr().isEmpty()) {
+      // One hash in 64 has the form of a UETR, which a camt message would show as one.
+      transfer = transfer.withDerivedId(true);
+    }
+    return reservationDuration == null
+        ? transfer
+        : transfer.withAction(
+            new Action.Reservation(System.currentTimeMillis() + reservationDuration.toMillis()));
+  }
+
+  private List<RowPlan> routeAndPlanRows(List<Instruction> rows) {
+    Map<Integer, RowPlan> refusalsByIndex = new TreeMap<>();
+    List<Instruction> routedRows = new ArrayList<>();
+    for (int index = 0; index < rows.size(); index++) {
+      try {
+        routedRows.add(router.routeRow(rows.get(index)));
+      } catch (RefusalException refusal) {
+        refusalsByIndex.put(index, new RowPlan.Refuse(rows.get(index), refusal));
+      }
+    }
+    List<RowPlan> plans =
+        new ArrayList<>(routedRows.isEmpty() ? List.of() : planner.apply(routedRows));
+    refusalsByIndex.forEach(plans::add);
+    return plans;
   }
 
   private List<RowPlan> planRows(List<Instruction> rows) {
-    return readLedger(() -> planner.apply(rows))
+    List<Instruction> keyedRows =
+        batch == null && status.keyPolicy() == KeyPolicy.UETR_ONLY
+            ? rows.stream().map(row -> row.withKeys(row.transfer().id(), null)).toList()
+            : rows;
+    return readLedger(() -> routeAndPlanRows(keyedRows))
         .orElseGet(
             () ->
                 rows.stream()
@@ -143,15 +214,122 @@ final class FileSubmission {
             .map(answer -> createTransfer(answer.plan().row()))
             .toList();
     Map<UUID, Outcome> recordedOutcomes =
-        readLedger(() -> findOutcomes(openTransfers)).orElse(Map.of());
+        readLedger(() -> findOutcomes(openTransfers, /* needsAllKeys= */ true)).orElse(Map.of());
     List<InstructionResult> results =
-        answers.stream().map(answer -> createResult(answer, recordedOutcomes)).toList();
+        followReservations(
+            recognizeResends(
+                answers.stream().map(answer -> createResult(answer, recordedOutcomes)).toList()));
     return readLedger(() -> earlierPayments.reviseResults(results, spool, batch))
         .orElseGet(() -> results.stream().map(this::withdrawUnrevisedResult).toList());
   }
 
-  /** Returns, by ID, the outcomes of those of {@code transfers} whose keys are all recorded. */
-  private Map<UUID, Outcome> findOutcomes(List<Transfer> transfers) {
+  /**
+   * A resend has its payment's outcome although the directory now routes it differently, or not at
+   * all.
+   */
+  private List<InstructionResult> recognizeResends(List<InstructionResult> results) {
+    List<Instruction> rows =
+        results.stream()
+            .filter(FileSubmission::dependsOnDirectory)
+            .map(InstructionResult::instruction)
+            .toList();
+    if (rows.isEmpty()) {
+      return results;
+    }
+    Optional<Map<UUID, InstructionResult>> recorded = readLedger(() -> findResends(rows));
+    return results.stream()
+        .map(
+            result ->
+                dependsOnDirectory(result)
+                    ? recorded
+                        .map(
+                            resends ->
+                                resends.getOrDefault(result.instruction().transfer().id(), result))
+                        .orElseGet(() -> withdrawResult(result))
+                    : result)
+        .toList();
+  }
+
+  private static boolean dependsOnDirectory(InstructionResult result) {
+    Route route = result.instruction().route();
+    return result.status() == InstructionResult.Status.REFUSED
+        || (result.status() == InstructionResult.Status.CONFLICT
+            && route != null
+            && !route.hasBothAccounts());
+  }
+
+  /** Returns, by ID, the results of those of {@code rows} that have a recorded key. */
+  private Map<UUID, InstructionResult> findResends(List<Instruction> rows) {
+    Map<UUID, Outcome> outcomes =
+        findOutcomes(rows.stream().map(this::createTransfer).toList(), /* needsAllKeys= */ false);
+    Map<UUID, Instruction> restoredRows = new HashMap<>();
+    for (Instruction row : rows) {
+      if (outcomes.get(row.transfer().id()) instanceof Outcome.Conflict(TransferReceipt recorded)) {
+        restoredRows.computeIfAbsent(
+            row.transfer().id(), _ -> router.restoreAccounts(row, recorded));
+      }
+    }
+    outcomes.putAll(
+        findOutcomes(
+            restoredRows.values().stream().map(this::createTransfer).toList(),
+            /* needsAllKeys= */ false));
+    return rows.stream()
+        .filter(row -> outcomes.containsKey(row.transfer().id()))
+        .map(row -> restoredRows.getOrDefault(row.transfer().id(), row))
+        .collect(
+            Collectors.toMap(
+                row -> row.transfer().id(),
+                row ->
+                    createResult(
+                        new SubmissionWindow.Answer(new RowPlan.Send(row), null), outcomes),
+                (first, _) -> first));
+  }
+
+  /** Replaces each reservation of an earlier run by its end, if it has one. */
+  private List<InstructionResult> followReservations(List<InstructionResult> results) {
+    if (reservationDuration == null) {
+      return results;
+    }
+    List<CompletableFuture<InstructionResult>> reads =
+        results.stream().map(this::followReservation).toList();
+    return reads.stream().map(CompletableFuture::join).toList();
+  }
+
+  private CompletableFuture<InstructionResult> followReservation(InstructionResult result) {
+    if (result.status() != InstructionResult.Status.RESERVED) {
+      return CompletableFuture.completedFuture(result);
+    }
+    TransferReceipt reservation = requireNonNull(result.receipt());
+    long submissionMillis =
+        ((Action.Reservation) reservation.getTransfer().action()).deadlineMillis()
+            - requireNonNull(reservationDuration).toMillis();
+    if (submissionMillis >= startMillis && submissionMillis <= System.currentTimeMillis()) {
+      return CompletableFuture.completedFuture(result);
+    }
+    return bank.findReservationEnd(reservation.getPosition())
+        .thenApply(
+            end ->
+                end.map(
+                        entry ->
+                            InstructionResult.createRecorded(
+                                result.instruction(),
+                                entry,
+                                requireNonNull(result.match()),
+                                /* isEarlier= */ true))
+                    .orElse(result))
+        .exceptionally(
+            failure ->
+                InstructionResult.createUnsent(
+                    result.instruction(),
+                    InstructionResult.Status.PENDING,
+                    "unknown: " + requireNonNullElse(failure.getCause(), failure).getMessage()));
+  }
+
+  /**
+   * Returns, by ID, the outcomes of those of {@code transfers} of which all keys are recorded or,
+   * without {@code needsAllKeys}, any.
+   */
+  private Map<UUID, Outcome> findOutcomes(List<Transfer> transfers, boolean needsAllKeys) {
     Map<UUID, TransferReceipt> entries = new HashMap<>();
     Set<UUID> requestedKeys = new HashSet<>();
     Map<UUID, Outcome> outcomes = new HashMap<>();
@@ -162,8 +340,8 @@ final class FileSubmission {
       for (Transfer transfer : transfers) {
         PaymentResolver resolver = PaymentResolver.resolveTransfer(transfer, entries::get);
         resolver.listMissingKeys().stream().filter(requestedKeys::add).forEach(missingKeys::add);
-        if (resolver.listMissingKeys().isEmpty()) {
-          outcomes.computeIfAbsent(transfer.id(), _ -> resolver.findOutcome());
+        if (!needsAllKeys || resolver.listMissingKeys().isEmpty()) {
+          outcomes.compute(transfer.id(), (_, _) -> resolver.findOutcome());
         }
       }
     } while (!missingKeys.isEmpty());
@@ -172,7 +350,7 @@ final class FileSubmission {
 
   private static boolean isOpen(SubmissionWindow.Answer answer) {
     Outcome outcome = answer.outcome();
-    return !(answer.plan() instanceof RowPlan.Withhold)
+    return !(answer.plan() instanceof RowPlan.Withhold || answer.plan() instanceof RowPlan.Refuse)
         && (outcome == null || !SubmissionWindow.isFinal(outcome));
   }
 
@@ -181,6 +359,9 @@ final class FileSubmission {
     Instruction row = answer.plan().row();
     if (answer.plan() instanceof RowPlan.Withhold plan) {
       return InstructionResult.createUnsent(row, plan.status(), plan.detail());
+    }
+    if (answer.plan() instanceof RowPlan.Refuse plan) {
+      return InstructionResult.createRefused(row, plan.refusal());
     }
     Outcome recorded = recordedOutcomes.get(row.transfer().id());
     return switch (recorded == null || needsReplacementId(row, recorded)
@@ -209,9 +390,13 @@ final class FileSubmission {
   private InstructionResult withdrawUnrevisedResult(InstructionResult result) {
     TransferReceipt receipt = result.receipt();
     return receipt != null && receipt.getPosition() < status.migrationPosition().orElseThrow()
-        ? InstructionResult.createUnsent(
-            result.instruction(), InstructionResult.Status.PENDING, "unknown: " + readFailure)
+        ? withdrawResult(result)
         : result;
+  }
+
+  private InstructionResult withdrawResult(InstructionResult result) {
+    return InstructionResult.createUnsent(
+        result.instruction(), InstructionResult.Status.PENDING, "unknown: " + readFailure);
   }
 
   private <T> Optional<T> readLedger(Supplier<T> reader) {

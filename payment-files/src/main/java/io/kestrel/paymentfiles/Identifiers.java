@@ -1,10 +1,14 @@
 package io.kestrel.paymentfiles;
 
 import io.kestrel.client.PaymentKeys;
+import io.kestrel.paymentfiles.iso20022.PaymentIds;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.transfer.Transfer;
+import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A file's own names for a payment, which the result repeats and the ledger never sees. */
@@ -19,11 +23,22 @@ public sealed interface Identifiers extends Encodable {
     }
   }
 
-  /** The {@code PmtId} of a pacs.008 transaction. A missing element is empty. */
+  /** The {@code PmtId} of an ISO 20022 transaction. A missing element is empty. */
   record Transaction(String instructionId, String endToEndId, String transactionId, String uetr)
-      implements Identifiers {
+      implements Identifiers, PaymentIds {
     public @Nullable UUID findUetr() {
       return PaymentKeys.findUuid(uetr);
+    }
+
+    /** Returns the keys of the UETR and of the TxId, in that order, as far as they are present. */
+    List<UUID> listKeys() {
+      return Stream.concat(Stream.ofNullable(findUetr()), Stream.ofNullable(findTransactionKey()))
+          .toList();
+    }
+
+    /** Returns whether {@code recorded} is another payment under the same TxId. */
+    boolean hasOtherUetr(Transfer recorded) {
+      return !uetr.isEmpty() && recorded.hasUetr() && !recorded.id().equals(findUetr());
     }
 
     public @Nullable UUID findTransactionKey() {

@@ -3,6 +3,7 @@ package io.kestrel.paymentfiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kestrel.client.PaymentKeys;
+import io.kestrel.paymentfiles.iso20022.Route;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
@@ -19,17 +20,33 @@ import org.jspecify.annotations.Nullable;
  * @param line where it starts in the file, from 1
  * @param transfer as the file states it, without a {@link FileTag}
  * @param earliestMillis an entry with an earlier chain time cannot be this payment
+ * @param route null for a CSV row
  */
 public record Instruction(
-    int line, Transfer transfer, Identifiers identifiers, RowDetails details, long earliestMillis)
+    int line,
+    Transfer transfer,
+    Identifiers identifiers,
+    RowDetails details,
+    long earliestMillis,
+    @Nullable Route route)
     implements Encodable {
+  Instruction(
+      int line,
+      Transfer transfer,
+      Identifiers identifiers,
+      RowDetails details,
+      long earliestMillis) {
+    this(line, transfer, identifiers, details, earliestMillis, null);
+  }
+
   static Instruction decode(ByteReader reader) {
     return new Instruction(
         reader.readInt(),
         Transfer.decode(reader),
         Identifiers.decode(reader),
         RowDetails.decode(reader),
-        reader.readLong());
+        reader.readLong(),
+        reader.readOptional(Route::decode));
   }
 
   public List<UUID> listKeys() {
@@ -44,7 +61,21 @@ public record Instruction(
               && id.equals(transaction.findUetr());
       keyedTransfer = keyedTransfer.withAlternateId(alternateId).withDerivedId(!isUetr);
     }
-    return new Instruction(line, keyedTransfer, identifiers, details, earliestMillis);
+    return new Instruction(line, keyedTransfer, identifiers, details, earliestMillis, route);
+  }
+
+  Instruction withAccounts(long payerAccount, long payeeAccount) {
+    Transfer routed =
+        new Transfer(
+                transfer.id(),
+                payerAccount,
+                payeeAccount,
+                transfer.amount(),
+                transfer.currency(),
+                transfer.reference())
+            .withAlternateId(transfer.alternateId())
+            .withDerivedId(transfer.hasDerivedId());
+    return new Instruction(line, routed, identifiers, details, earliestMillis, route);
   }
 
   /**
@@ -70,6 +101,7 @@ public record Instruction(
         .write(transfer)
         .write(identifiers)
         .write(details)
-        .writeLong(earliestMillis);
+        .writeLong(earliestMillis)
+        .writeOptional(route);
   }
 }

@@ -1,7 +1,11 @@
 package io.kestrel.paymentfiles;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.paymentfiles.iso20022.RefusalException;
+import io.kestrel.paymentfiles.iso20022.TransactionStatus;
 import io.kestrel.protocol.entry.ResultCode;
 import java.time.Instant;
 import java.util.Locale;
@@ -15,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param receipt the entry that has the transfer ID; for a conflict that is the other transfer's
  * @param match what that entry is to the instruction
  * @param receiptFileName empty unless a receipt file was written
+ * @param refusalCode the reason code of a refused transaction, or empty
  */
 public record InstructionResult(
     Instruction instruction,
@@ -22,7 +27,18 @@ public record InstructionResult(
     @Nullable TransferReceipt receipt,
     @Nullable Match match,
     String receiptFileName,
-    String detail) {
+    String detail,
+    String refusalCode) {
+  private InstructionResult(
+      Instruction instruction,
+      Status status,
+      @Nullable TransferReceipt receipt,
+      @Nullable Match match,
+      String receiptFileName,
+      String detail) {
+    this(instruction, status, receipt, match, receiptFileName, detail, "");
+  }
+
   /** Starts the detail of a pending row that a repeat of the command does not send either. */
   static final String HOLD_PREFIX = "held: ";
 
@@ -34,6 +50,9 @@ public record InstructionResult(
     FAILED,
     CANCELLED,
     CONFLICT,
+    RESERVED,
+    /** The directory does not route the transaction, and its keys are not recorded. */
+    REFUSED,
     /**
      * No final answer. Even a refusal is one: an earlier run's submission may still be recorded.
      */
@@ -84,6 +103,15 @@ public record InstructionResult(
           "",
           "cancelled on " + getChainTime(receipt));
     }
+    if (receipt.getResult() == ResultCode.RESERVED) {
+      return new InstructionResult(
+          instruction,
+          Status.RESERVED,
+          receipt,
+          match,
+          "",
+          TransactionStatus.createRecorded(receipt).notes().getFirst());
+    }
     if (receipt.getResult() != ResultCode.OK) {
       return new InstructionResult(
           instruction, Status.FAILED, receipt, match, "", receipt.getResult().getName());
@@ -114,6 +142,11 @@ public record InstructionResult(
     return new InstructionResult(instruction, status, null, null, "", detail);
   }
 
+  static InstructionResult createRefused(Instruction instruction, RefusalException refusal) {
+    return new InstructionResult(
+        instruction, Status.REFUSED, null, null, "", refusal.getDetail(), refusal.getReasonCode());
+  }
+
   static InstructionResult createPending(Instruction instruction, Outcome outcome) {
     return createUnsent(instruction, Status.PENDING, describePending(outcome));
   }
@@ -141,7 +174,27 @@ public record InstructionResult(
   }
 
   InstructionResult withReceiptFileName(String name) {
-    return new InstructionResult(instruction, status, receipt, match, name, detail);
+    return new InstructionResult(instruction, status, receipt, match, name, detail, refusalCode);
+  }
+
+  TransactionStatus toTransactionStatus() {
+    return switch (status) {
+      case CONFLICT -> TransactionStatus.createConflict(detail);
+      case REFUSED ->
+          TransactionStatus.createUnrecorded(TransactionStatus.State.REFUSED, refusalCode, detail);
+      case PENDING ->
+          TransactionStatus.createUnrecorded(
+              detail.startsWith(HOLD_PREFIX)
+                  ? TransactionStatus.State.HELD
+                  : TransactionStatus.State.PENDING,
+              "",
+              detail);
+      default ->
+          TransactionStatus.createRecorded(requireNonNull(receipt))
+              .withNote(status == Status.ALREADY_SETTLED ? status.getName() : "")
+              .withNote(detail)
+              .withNote(receiptFileName);
+    };
   }
 
   /** Returns the receipt if it is that of the instruction's own transfer. */

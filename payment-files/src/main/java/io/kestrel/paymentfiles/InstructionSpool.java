@@ -8,6 +8,8 @@ import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.support.InputException;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -38,15 +40,11 @@ public final class InstructionSpool implements Closeable {
   private static final int MAX_ERROR_COUNT = 20;
   private static final int BUFFER_BYTES = 1 << 16;
 
-  private final FileChannel channel =
-      FileChannel.open(
-          Files.createTempFile("kestrel-", ".spool"),
-          StandardOpenOption.READ,
-          StandardOpenOption.WRITE,
-          StandardOpenOption.DELETE_ON_CLOSE);
-  private final DataOutputStream output =
-      new DataOutputStream(
-          new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES));
+  /** Null if the instructions are in {@link #memory}. */
+  private final @Nullable FileChannel channel;
+
+  private final ByteArrayOutputStream memory = new ByteArrayOutputStream();
+  private final DataOutputStream output;
   private DataInputStream input = new DataInputStream(InputStream.nullInputStream());
   private final ByteWriter encoder = new ByteWriter();
   private final TransferIdMap linesById = new TransferIdMap();
@@ -60,18 +58,56 @@ public final class InstructionSpool implements Closeable {
   private boolean hasTxId;
   private long idSetHash;
 
-  InstructionSpool() throws IOException {}
+  InstructionSpool() throws IOException {
+    this(
+        FileChannel.open(
+            Files.createTempFile("kestrel-", ".spool"),
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE));
+  }
+
+  private InstructionSpool(@Nullable FileChannel channel) {
+    this.channel = channel;
+    output =
+        new DataOutputStream(
+            channel == null
+                ? memory
+                : new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES));
+  }
+
+  /** Returns a spool without a file, for an input of bounded size. */
+  static InstructionSpool createInMemory() {
+    return new InstructionSpool(null);
+  }
 
   /**
    * Adds the instruction that {@code parser} returns, or notes its IllegalArgumentException as an
    * error.
    */
   void addInstruction(int line, Supplier<Instruction> parser) throws IOException {
+    addRecord(line, () -> encodeInstruction(parser.get()));
+  }
+
+  /** Does the same for a spool of {@link FollowUp}s. */
+  void addFollowUp(int line, Supplier<FollowUp> parser) throws IOException {
+    addRecord(
+        line,
+        () -> {
+          FollowUp followUp = parser.get();
+          encoder.reset().write(followUp);
+          if (followUp.returnedAmount() != null) {
+            addAmount(followUp.returnedAmount().minorUnits(), followUp.returnedAmount().currency());
+          }
+        });
+  }
+
+  private void addRecord(int line, Runnable recordEncoder) throws IOException {
     if (instructionCount == MAX_INSTRUCTION_COUNT) {
       throw createFailure(
           line, "the file has over %d transfers; split it".formatted(MAX_INSTRUCTION_COUNT));
     }
-    if (runCheck(line, () -> encodeInstruction(parser.get()))) {
+    if (runCheck(line, recordEncoder)) {
       output.writeInt(encoder.getSize());
       output.write(encoder.getBuffer(), 0, encoder.getSize());
       instructionCount++;
@@ -94,13 +130,19 @@ public final class InstructionSpool implements Closeable {
 
   private void encodeInstruction(Instruction instruction) {
     Transfer transfer = instruction.transfer();
-    validateAccounts(transfer);
+    if (instruction.route() == null || instruction.route().hasBothAccounts()) {
+      validateAccounts(transfer);
+    }
     validateKeys(instruction);
     encoder.reset().write(instruction);
     idSetHash += TransferIds.hashSetMember(instruction);
+    addAmount(transfer.amount(), transfer.currency());
+  }
+
+  private void addAmount(long minorUnits, String currency) {
     totals.merge(
-        transfer.currency(),
-        BigDecimal.valueOf(transfer.amount(), Amounts.getDecimalCount(transfer.currency())),
+        currency,
+        BigDecimal.valueOf(minorUnits, Amounts.getDecimalCount(currency)),
         BigDecimal::add);
   }
 
@@ -193,10 +235,12 @@ public final class InstructionSpool implements Closeable {
       throw new InputException("the file has no transfers");
     }
     output.flush();
-    channel.position(0);
     input =
         new DataInputStream(
-            new BufferedInputStream(Channels.newInputStream(channel), BUFFER_BYTES));
+            channel == null
+                ? new ByteArrayInputStream(memory.toByteArray())
+                : new BufferedInputStream(
+                    Channels.newInputStream(channel.position(0)), BUFFER_BYTES));
     readCount = 0;
   }
 
@@ -224,12 +268,26 @@ public final class InstructionSpool implements Closeable {
   }
 
   Instruction readInstruction() throws IOException {
+    return ByteReader.decode(readRecord(), Instruction::decode);
+  }
+
+  List<FollowUp> readFollowUps(int maxCount) throws IOException {
+    List<FollowUp> page = new ArrayList<>();
+    while (hasUnreadInstructions() && page.size() < maxCount) {
+      page.add(ByteReader.decode(readRecord(), FollowUp::decode));
+    }
+    return page;
+  }
+
+  private byte[] readRecord() throws IOException {
     readCount++;
-    return ByteReader.decode(input.readNBytes(input.readInt()), Instruction::decode);
+    return input.readNBytes(input.readInt());
   }
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    if (channel != null) {
+      channel.close();
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.paymentfiles;
 
+import io.kestrel.client.Directory;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.transfer.KeyPolicy;
@@ -7,6 +8,7 @@ import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +36,18 @@ public interface LedgerClient {
 
   Duration getTimeout();
 
+  int getBankId();
+
   BankStatus readStatus();
+
+  /**
+   * Without {@code mustBeCurrent} the directory may be cached or stale. With it, a stale one is a
+   * {@link CommandFailure}.
+   */
+  Directory readDirectory(boolean mustBeCurrent);
+
+  /** Finds the commit, rejection or expiry of the reservation at {@code position}. */
+  CompletableFuture<Optional<TransferReceipt>> findReservationEnd(long position);
 
   /** Records {@code policy} unless the bank has one. */
   void chooseKeyPolicy(KeyPolicy policy);

@@ -7,8 +7,8 @@ import io.kestrel.client.BankClient;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.ProgressBar;
+import io.kestrel.paymentfiles.iso20022.TransactionStatus;
 import io.kestrel.protocol.crypto.Hash;
-import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.support.InputException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -31,6 +31,8 @@ public final class PaymentFile implements Closeable {
   private static final Pattern BATCH_NAME = Pattern.compile(" *[!-~][ -~]*");
 
   record Totals(int transferCount, Map<String, String> totals) {}
+
+  record FollowUpCounts(int transactionCount, Map<String, Integer> statusCounts, Path resultFile) {}
 
   private final FileOptions options;
   private final Path resultFile;
@@ -56,7 +58,7 @@ public final class PaymentFile implements Closeable {
     Path file = options.file;
     if (Files.isDirectory(file)) {
       throw new InputException(
-          "--file=%s is a directory, expected a CSV or pacs.008 file".formatted(file));
+          "--file=%s is a directory, expected a CSV or XML file".formatted(file));
     }
     boolean isXml = FilenameUtils.getExtension(file.toString()).equalsIgnoreCase("xml");
     if (isXml && (options.batchName != null || options.decimalSeparator != null)) {
@@ -73,11 +75,12 @@ public final class PaymentFile implements Closeable {
     try (RecordLimitInputStream input = new RecordLimitInputStream(Files.newInputStream(file))) {
       ResultWriter.Factory writerFactory =
           isXml
-              ? new Pacs008Reader(input, spool, Clock.system(ZoneId.systemDefault()))
-                  .readInstructions()
+              ? new MessageReader(input, spool, Clock.system(ZoneId.systemDefault())).readMessage()
               : new CsvReader(batch, options.decimalSeparator, options.controlTotal != null)
                   .readInstructions(input, spool);
       spool.startReading();
+      options.validateMode(
+          writerFactory instanceof MessageHeader header && header.type().kind().isCreditTransfer());
       if (options.controlTotal != null
           && options.controlTotal.compareTo(spool.computeControlTotal()) != 0) {
         throw new InputException(
@@ -133,6 +136,9 @@ public final class PaymentFile implements Closeable {
         options.receiptDirectory == null
             ? null
             : new ReceiptDirectory(options.receiptDirectory, bank, hasSelfContainedReceipts);
+    if (writerFactory instanceof MessageHeader header && !header.ordersPayments(options)) {
+      return runFollowUps(bank, header, receipts, output);
+    }
     try (RunLock lock = new RunLock(stateFile, spool.getIdSetHash());
         RunLock machineLock =
             RunLock.createForMachine(networkId, bank.getBankId(), spool.getIdSetHash())) {
@@ -143,6 +149,48 @@ public final class PaymentFile implements Closeable {
     }
   }
 
+  private boolean runFollowUps(
+      BankClient bank,
+      MessageHeader header,
+      @Nullable ReceiptDirectory receipts,
+      OutputOptions output)
+      throws IOException {
+    try (ResultFile result = new ResultFile(resultFile)) {
+      Map<TransactionStatus.State, Integer> stateCounts;
+      Path writtenFile;
+      try {
+        stateCounts =
+            new FollowUpRun(bank, new SdkLedgerClient(bank), spool, header, _ -> {})
+                .writeReport(
+                    result.getWriter(),
+                    status ->
+                        receipts == null || status.receipt() == null
+                            ? status
+                            : status.withNote(receipts.writeReceipt(status.receipt())));
+        writtenFile =
+            result.publishResult(stateCounts.containsKey(TransactionStatus.State.PENDING));
+      } catch (IOException exception) {
+        throw createWriteFailure(exception);
+      } catch (CompletionException exception) {
+        throw createReadFailure(exception);
+      }
+      Map<String, Integer> statusCounts = new TreeMap<>();
+      stateCounts.forEach(
+          (state, count) -> statusCounts.merge(state.getCode(), count, Integer::sum));
+      output.printOutcome(
+          new FollowUpCounts(spool.getInstructionCount(), statusCounts, writtenFile),
+          "Answered %s: %s. Results: %s"
+              .formatted(
+                  header.type().getName(),
+                  statusCounts.entrySet().stream()
+                      .map(count -> count.getValue() + " " + count.getKey())
+                      .collect(Collectors.joining(", ")),
+                  writtenFile));
+      warnOfMissingReceipts(receipts, output);
+      return stateCounts.keySet().stream().allMatch(TransactionStatus.State::isSuccess);
+    }
+  }
+
   boolean submit(
       LedgerClient bank,
       EarlierPayments.Factory factory,
@@ -150,18 +198,10 @@ public final class PaymentFile implements Closeable {
       OutputOptions output)
       throws IOException, InterruptedException {
     try {
-      LedgerClient.BankStatus status = readValidStatus(bank);
-      if (spool.hasTxId() && status.keyPolicy() == null && status.staleness() == null) {
-        // Another process may choose first, so the status is read again.
-        bank.chooseKeyPolicy(KeyPolicy.UETR_AND_TX_ID);
-        status = readValidStatus(bank);
-      }
-      long migrationPosition = status.migrationPosition().orElseThrow();
+      LedgerClient.BankStatus status =
+          FileSubmission.prepareBank(bank, spool, String.valueOf(options.file));
       try (ResultFile result = new ResultFile(resultFile);
-          EarlierPayments earlierPayments =
-              migrationPosition == 0
-                  ? EarlierPayments.NONE
-                  : factory.openPayments(bank, migrationPosition, options)) {
+          EarlierPayments earlierPayments = factory.openIfPresent(bank, status, options)) {
         return publishResults(
             new FileSubmission(bank, status, spool, batch, earlierPayments, options),
             new SubmissionSummary(status.ledgerSize()),
@@ -170,29 +210,15 @@ public final class PaymentFile implements Closeable {
             output);
       }
     } catch (CompletionException exception) {
-      throw new CommandFailure(
-          "this run has no results: %s; run the same command again, which pays nothing twice"
-              .formatted(requireNonNull(exception.getCause()).getMessage()),
-          exception);
+      throw createReadFailure(exception);
     }
   }
 
-  /** Returns a stale status only once the bank's timeout has passed. */
-  private LedgerClient.BankStatus readValidStatus(LedgerClient bank) throws InterruptedException {
-    LedgerClient.BankStatus status =
-        Retries.repeatWhile(
-            bank::readStatus, answer -> answer.staleness() != null, bank.getTimeout());
-    if (status.migrationPosition().isEmpty()) {
-      throw new CommandFailure(
-          "nothing was sent, since the bank is not migrated; upgrade all of its programs, and then"
-              + " run 'kestrel bank migrate' (docs/upgrades.md)");
-    }
-    String keyError = spool.findKeyError(status.keyPolicy());
-    if (keyError != null) {
-      throw new InputException(
-          "%s is invalid, and nothing was sent:\n  %s".formatted(options.file, keyError));
-    }
-    return status;
+  private static CommandFailure createReadFailure(CompletionException exception) {
+    return new CommandFailure(
+        "this run has no results: %s; run the same command again, which pays nothing twice"
+            .formatted(requireNonNull(exception.getCause()).getMessage()),
+        exception);
   }
 
   private boolean publishResults(
@@ -208,10 +234,7 @@ public final class PaymentFile implements Closeable {
           submission, writerFactory.createWriter(result.getWriter()), receipts, summary, progress);
       writtenFile = result.publishResult(summary.hasPendingRow());
     } catch (IOException exception) {
-      throw new CommandFailure(
-          "money may have moved, but %s cannot be written: %s; run the same command again, which pays nothing twice"
-              .formatted(resultFile, exception.getMessage()),
-          exception);
+      throw createWriteFailure(exception);
     }
     if (!writtenFile.equals(resultFile)) {
       output.printProgress(
@@ -219,12 +242,24 @@ public final class PaymentFile implements Closeable {
               .formatted(resultFile));
     }
     output.printOutcome(summary.getCounts(writtenFile), summary.formatText(writtenFile));
+    warnOfMissingReceipts(receipts, output);
+    return summary.isFullyPaid();
+  }
+
+  private CommandFailure createWriteFailure(IOException exception) {
+    return new CommandFailure(
+        "money may have moved, but %s cannot be written: %s; run the same command again, which pays nothing twice"
+            .formatted(resultFile, exception.getMessage()),
+        exception);
+  }
+
+  private static void warnOfMissingReceipts(
+      @Nullable ReceiptDirectory receipts, OutputOptions output) {
     if (receipts != null && receipts.findFailure() != null) {
       output.printProgress(
           "warning: the results are complete, but receipts are missing: %s; run the same command again to write them"
               .formatted(receipts.findFailure()));
     }
-    return summary.isFullyPaid();
   }
 
   private void writeResults(

@@ -1,6 +1,7 @@
 package io.kestrel.paymentfiles;
 
 import io.kestrel.client.Outcome;
+import io.kestrel.paymentfiles.iso20022.RefusalException;
 import java.util.UUID;
 
 /** What a run does with one row. {@link #row} has the keys under which it is sent. */
@@ -18,6 +19,9 @@ public sealed interface RowPlan {
   /** Reports the row without sending it. */
   record Withhold(Instruction row, InstructionResult.Status status, String detail)
       implements RowPlan {}
+
+  /** The directory does not route the row. An earlier run may have recorded it. */
+  record Refuse(Instruction row, RefusalException refusal) implements RowPlan {}
 
   /** Holds {@code row} until its bank decides whether it is a new payment. */
   static RowPlan createHold(Instruction row, String reason) {

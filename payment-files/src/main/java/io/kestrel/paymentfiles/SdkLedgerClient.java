@@ -2,6 +2,7 @@ package io.kestrel.paymentfiles;
 
 import io.kestrel.client.BankClient;
 import io.kestrel.client.BankIdentity;
+import io.kestrel.client.Directory;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
@@ -13,12 +14,13 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** Reaches the ledger through the SDK. */
-final class SdkLedgerClient implements LedgerClient {
+class SdkLedgerClient implements LedgerClient {
   private final BankClient bank;
   private final LookupSizer lookupSizer = new LookupSizer(System::nanoTime);
 
@@ -43,6 +45,32 @@ final class SdkLedgerClient implements LedgerClient {
             ? OptionalLong.of(identity.migrationPosition())
             : OptionalLong.empty(),
         identity.keyPolicy());
+  }
+
+  @Override
+  public int getBankId() {
+    return bank.getBankId();
+  }
+
+  @Override
+  public Directory readDirectory(boolean mustBeCurrent) {
+    Verified<Directory> directory = bank.getDirectory().join();
+    if (mustBeCurrent) {
+      Staleness.requireCurrent(directory);
+    }
+    return directory.value();
+  }
+
+  @Override
+  public CompletableFuture<Optional<TransferReceipt>> findReservationEnd(long position) {
+    return bank.getReservationStatus(position)
+        .thenApply(
+            status -> {
+              if (status.value().end().isEmpty()) {
+                Staleness.requireCurrent(status);
+              }
+              return status.value().end();
+            });
   }
 
   @Override

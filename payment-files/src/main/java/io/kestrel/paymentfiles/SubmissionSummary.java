@@ -25,6 +25,8 @@ final class SubmissionSummary {
       int failedCount,
       int cancelledCount,
       int conflictCount,
+      int refusedCount,
+      int reservedCount,
       int pendingCount,
       int heldCount,
       int earlierCount,
@@ -70,9 +72,10 @@ final class SubmissionSummary {
     }
   }
 
-  /** Returns whether every row is paid, and by runs of one file. */
+  /** Returns whether every row is paid or reserved, and by runs of one file. */
   boolean isFullyPaid() {
-    return getPaidCount() == transferCount && !isMixed();
+    return getPaidCount() + getCount(InstructionResult.Status.RESERVED) == transferCount
+        && !isMixed();
   }
 
   boolean hasPendingRow() {
@@ -96,6 +99,8 @@ final class SubmissionSummary {
         getCount(InstructionResult.Status.FAILED),
         getCount(InstructionResult.Status.CANCELLED),
         getCount(InstructionResult.Status.CONFLICT),
+        getCount(InstructionResult.Status.REFUSED),
+        getCount(InstructionResult.Status.RESERVED),
         getCount(InstructionResult.Status.PENDING) + heldCount,
         heldCount,
         earlierCount,
@@ -134,6 +139,14 @@ final class SubmissionSummary {
         text,
         InstructionResult.Status.CONFLICT,
         "Check the recorded transfer before you give one a new ID or a new --batch.");
+    appendProblem(
+        text,
+        InstructionResult.Status.REFUSED,
+        "Correct them or the directory, and submit them again with the same IDs.");
+    appendProblem(
+        text,
+        InstructionResult.Status.RESERVED,
+        "They are not paid yet. Run the same command again for the payees' answers.");
     appendProblem(
         text,
         InstructionResult.Status.PENDING,

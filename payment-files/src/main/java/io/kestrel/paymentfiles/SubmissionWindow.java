@@ -108,7 +108,7 @@ final class SubmissionWindow {
         plan,
         switch (plan) {
           case RowPlan.Sent sent -> CompletableFuture.completedFuture(sent.outcome());
-          case RowPlan.Withhold _ -> null;
+          case RowPlan.Withhold _, RowPlan.Refuse _ -> null;
           case RowPlan.SendLast last -> isStopped ? null : submitLastRow(last.row(), last.endKey());
           case RowPlan.Send send ->
               isStopped ? null : limit.measureLatency(() -> submitter.apply(send.row()));

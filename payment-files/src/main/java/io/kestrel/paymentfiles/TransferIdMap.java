@@ -9,7 +9,7 @@ final class TransferIdMap {
   /** Keeps IDs that share most of their bits, such as counters, from sharing slots. */
   private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
 
-  private int[] values = new int[1 << 10];
+  private int[] values = new int[1 << 3];
   private long[] keys = new long[2 * values.length];
   private int size;
 

@@ -1,4 +1,4 @@
-/** Submits CSV and ISO 20022 pacs.008 payment files, and writes their results. */
+/** Submits CSV files and ISO 20022 messages, and writes their results. */
 @NullMarked
 package io.kestrel.paymentfiles;
 

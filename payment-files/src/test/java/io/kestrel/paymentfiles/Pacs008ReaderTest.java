@@ -248,11 +248,11 @@ class Pacs008ReaderTest {
   }
 
   static ResultWriter.Factory readMessage(String text, InstructionSpool spool) throws IOException {
-    return new Pacs008Reader(
+    return new MessageReader(
             new RecordLimitInputStream(new ByteArrayInputStream(text.getBytes(UTF_8))),
             spool,
             CLOCK)
-        .readInstructions();
+        .readMessage();
   }
 
   private static void assertError(String text, String expectedText) {

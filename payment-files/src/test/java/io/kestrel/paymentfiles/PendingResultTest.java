@@ -3,6 +3,8 @@ package io.kestrel.paymentfiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Outcome;
+import io.kestrel.paymentfiles.iso20022.MessageKind;
+import io.kestrel.paymentfiles.iso20022.MessageType;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
@@ -90,7 +92,8 @@ class PendingResultTest {
   @Test
   void neverReportsRefusalAsRejection() throws IOException {
     StringWriter text = new StringWriter();
-    new Pacs002Writer(text, "M1")
+    new MessageHeader(new MessageType(MessageKind.CUSTOMER_TRANSFER, 8), "M1")
+        .createWriter(text)
         .writeResult(createResult(new Outcome.Refused(ErrorCode.NO_QUORUM, "<a>\u0001")));
 
     assertThat(text.toString()).contains("<TxSts>PDNG</TxSts>", "refused (no_quorum): &lt;a&gt;?");

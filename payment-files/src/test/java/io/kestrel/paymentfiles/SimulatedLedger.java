@@ -3,6 +3,7 @@ package io.kestrel.paymentfiles;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.kestrel.client.Directory;
 import io.kestrel.client.EntryReceipt;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentKeys;
@@ -36,6 +37,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.UUID;
@@ -96,6 +98,21 @@ final class SimulatedLedger {
       startRead();
       return new BankStatus(
           entries.size(), isStale ? "it is stale" : null, migrationPosition, keyPolicy);
+    }
+
+    @Override
+    public int getBankId() {
+      return 1;
+    }
+
+    @Override
+    public Directory readDirectory(boolean mustBeCurrent) {
+      return new Directory(0, List.of());
+    }
+
+    @Override
+    public CompletableFuture<Optional<TransferReceipt>> findReservationEnd(long position) {
+      throw new UnsupportedOperationException("the simulated ledger has no reservations");
     }
 
     @Override

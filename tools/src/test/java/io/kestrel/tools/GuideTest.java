@@ -122,6 +122,23 @@ class GuideTest {
   }
 
   @Test
+  void followsGuideForIso20022() throws IOException, InterruptedException {
+    try (PortReservations ports = new PortReservations()) {
+      assertThat(
+              Guide.runCommands(
+                  "docs/iso20022.md", directory, Map.of("GATEWAY_ADDRESS", ports.reserveAddress())))
+          .containsSubsequence(
+              "<TxSts>ACSC",
+              "<TxSts>ACSC",
+              "<UETR>7a1c5e0d",
+              "pacs.008.001.08: 1 ACSC",
+              "pacs.004.001.10: 1 ACSC",
+              "<TxSts>ACSP",
+              "pacs.002.001.10: 1 ACSC");
+    }
+  }
+
+  @Test
   void followsGuideForTheDirectory() throws IOException, InterruptedException {
     assertThat(Guide.runCommands("docs/directory.md", directory, Map.of()))
         .containsPattern("DEUTDEFFXXX DEBLZ:50070010 +EUR=1 USD=2");

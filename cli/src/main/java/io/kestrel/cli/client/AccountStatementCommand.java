@@ -10,6 +10,7 @@ import io.kestrel.command.profile.ConnectionOptions;
 import io.kestrel.command.profile.ProfileConnection;
 import io.kestrel.command.view.DayStatementView;
 import io.kestrel.command.view.StatementView;
+import io.kestrel.paymentfiles.iso20022.AccountReportWriter;
 import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.time.LocalDate;
@@ -41,6 +42,11 @@ final class AccountStatementCommand implements Callable<Integer> {
       description = "How many entries. Default: 20, or with --date 10,000 per page.")
   private @Nullable Integer maxCount;
 
+  @Option(
+      names = "--camt053",
+      description = "With --date: print the day as one ISO 20022 camt.053.")
+  private boolean printsCamt053;
+
   @Mixin private AccountOptions account;
   @Mixin private ConnectionOptions connectionOptions;
   @Mixin private OutputOptions output;
@@ -54,6 +60,9 @@ final class AccountStatementCommand implements Callable<Integer> {
     if (entryCount < 1 || entryCount > AccountStatement.MAX_ENTRY_COUNT) {
       throw new InputException(
           "--count=%d, expected 1 to %d".formatted(entryCount, AccountStatement.MAX_ENTRY_COUNT));
+    }
+    if (printsCamt053 && date == null) {
+      throw new InputException("--camt053 needs --date with a closed day");
     }
     try (ProfileConnection connection = connectionOptions.openConnection()) {
       if (date == null) {
@@ -84,12 +93,18 @@ final class AccountStatementCommand implements Callable<Integer> {
   }
 
   /** Reads each page while it prints the one before. */
-  private void printDay(ProfileConnection connection, LocalDate date, int pageEntryCount) {
+  private void printDay(ProfileConnection connection, LocalDate date, int pageEntryCount)
+      throws IOException {
     CompletableFuture<Verified<DayStatement>> nextRead =
         account.startDayRead(connection, date, 0, pageEntryCount);
     DayStatement first = connection.await(nextRead).value();
     StatementTable table =
         new StatementTable(first.accountId(), first.currency(), first.openingBalance());
+    AccountReportWriter report =
+        printsCamt053
+            ? AccountReportWriter.startStatement(
+                output.getWriter("--camt053"), first, 1, /* isLastPage= */ true)
+            : null;
     while (nextRead != null) {
       Verified<DayStatement> answer = connection.await(nextRead);
       DayStatement page = answer.value();
@@ -97,9 +112,16 @@ final class AccountStatementCommand implements Callable<Integer> {
           page.hasLaterEntries()
               ? account.startDayRead(connection, date, page.nextPosition(), pageEntryCount)
               : null;
-      output.printLazily(
-          () -> DayStatementView.create(answer),
-          () -> formatDayPage(page, table) + Staleness.formatWarning(answer));
+      if (report == null) {
+        output.printLazily(
+            () -> DayStatementView.create(answer),
+            () -> formatDayPage(page, table) + Staleness.formatWarning(answer));
+      } else {
+        report.writeStatementEntries(page);
+        if (nextRead == null) {
+          report.endReport();
+        }
+      }
       output.requireNoWriteError();
     }
   }

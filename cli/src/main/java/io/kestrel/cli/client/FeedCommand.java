@@ -13,11 +13,15 @@ import io.kestrel.command.Staleness;
 import io.kestrel.command.profile.ConnectionOptions;
 import io.kestrel.command.profile.ProfileConnection;
 import io.kestrel.command.view.TransferView;
+import io.kestrel.paymentfiles.iso20022.AccountReportWriter;
+import io.kestrel.paymentfiles.iso20022.BookedEntry;
 import io.kestrel.protocol.receipt.Checkpoint;
 import java.io.IOException;
+import java.io.Writer;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -47,6 +51,11 @@ public final class FeedCommand implements Callable<Integer> {
   @Option(names = "--bank", paramLabel = "ID", description = "For an auditor: whose feed to print.")
   private @Nullable Integer bankId;
 
+  @Option(
+      names = "--camt054",
+      description = "Print only the credits, as ISO 20022 camt.054 messages, one a line.")
+  private boolean printsCamt054;
+
   @Mixin private ConnectionOptions connectionOptions;
   @Mixin private RecoveryCountOption recoveries;
   @Mixin private OutputOptions output;
@@ -60,15 +69,32 @@ public final class FeedCommand implements Callable<Integer> {
         List<TransferReceipt> entries;
         do {
           entries = follows ? waitForEntries(connection, feed) : readPage(connection, feed).value();
-          entries.stream()
-              .map(TransferView::create)
-              .forEach(view -> output.print(view, view.formatLine()));
+          printEntries(entries, selectedBankId, connection.getReader().getRecoveryCount());
           output.requireNoWriteError();
         } while (follows
             || (!entries.isEmpty() && entries.getLast().getPosition() + 1 < head.value().size()));
       }
       Staleness.requireCurrent(head);
       return ExitCode.OK;
+    }
+  }
+
+  private void printEntries(List<TransferReceipt> entries, int selectedBankId, int recoveryCount)
+      throws IOException {
+    if (!printsCamt054) {
+      entries.stream()
+          .map(TransferView::create)
+          .forEach(view -> output.print(view, view.formatLine()));
+      return;
+    }
+    Writer writer = output.getWriter("--camt054");
+    List<BookedEntry> credits =
+        entries.stream()
+            .flatMap(entry -> Stream.ofNullable(BookedEntry.findCredit(entry, selectedBankId)))
+            .toList();
+    if (!credits.isEmpty()) {
+      AccountReportWriter.writeNotification(
+          writer, credits, entries.getLast().getPosition() + 1, recoveryCount);
     }
   }
 

@@ -75,7 +75,8 @@ public record TransferView(
         ActionView.create(receipt));
   }
 
-  static String formatReference(byte[] reference) {
+  /** Returns {@code reference} as UTF-8, with anything unprintable replaced. */
+  public static String formatReference(byte[] reference) {
     return UNPRINTABLE.matcher(new String(reference, StandardCharsets.UTF_8)).replaceAll("?");
   }
 

@@ -18,7 +18,9 @@ import io.kestrel.protocol.transfer.KeyPolicy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -94,6 +96,22 @@ public final class BankMigrateCommand implements Callable<Integer> {
   public static EarlierPayments.Factory createPaymentsFactory(ProfileConnection connection) {
     return (bank, position, options) ->
         new LegacyPayments(bank, position, deriveDirectory(connection, position), options);
+  }
+
+  /**
+   * Returns a factory for concurrent messages, which share an index that stays open until the
+   * process ends.
+   */
+  public static EarlierPayments.Factory createSharedPaymentsFactory(ProfileConnection connection) {
+    Map<Long, LazyIndex> indexesByPosition = new ConcurrentHashMap<>();
+    return (bank, position, options) ->
+        new LegacyPayments(
+            bank,
+            position,
+            indexesByPosition.computeIfAbsent(
+                position, _ -> new LazyIndex(deriveDirectory(connection, position))),
+            /* ownsIndex= */ false,
+            options);
   }
 
   /**

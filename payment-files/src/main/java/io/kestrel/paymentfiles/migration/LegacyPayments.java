@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.command.CommandFailure;
 import io.kestrel.paymentfiles.EarlierPayments;
 import io.kestrel.paymentfiles.FileOptions;
 import io.kestrel.paymentfiles.Identifiers;
@@ -17,7 +16,6 @@ import io.kestrel.paymentfiles.NamedBatch;
 import io.kestrel.paymentfiles.RowDetails;
 import io.kestrel.paymentfiles.RowPlan;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,35 +28,35 @@ import org.jspecify.annotations.Nullable;
 /** Compares a file's rows with what its bank paid before its migration. */
 public final class LegacyPayments implements EarlierPayments {
   private final LegacyLedger ledger;
-  private final Path indexDirectory;
   private final FileOptions options;
   private final LegacyTransactions transactions;
-  private @Nullable LegacyIndex index;
+
+  /** A CSV file with IDs never opens it. */
+  private final LazyIndex index;
+
+  private final boolean ownsIndex;
 
   public LegacyPayments(
       LedgerClient bank, long migrationPosition, Path indexDirectory, FileOptions options) {
-    this.indexDirectory = indexDirectory;
-    this.options = options;
-    ledger = new LegacyLedger(bank, migrationPosition);
-    transactions = new LegacyTransactions(ledger, this::getIndex, options);
+    this(bank, migrationPosition, new LazyIndex(indexDirectory), /* ownsIndex= */ true, options);
   }
 
-  /** A CSV file with IDs never calls this. */
-  private LegacyIndex getIndex() {
-    if (index == null) {
-      if (!Files.exists(indexDirectory)) {
-        throw new CommandFailure(
-            "this machine lacks the index of the bank's payments from before its migration, %s; run 'kestrel bank migrate' with this profile, and then this command again"
-                .formatted(indexDirectory));
-      }
-      index = new LegacyIndex(indexDirectory, /* isWritable= */ false);
-    }
-    return index;
+  LegacyPayments(
+      LedgerClient bank,
+      long migrationPosition,
+      LazyIndex index,
+      boolean ownsIndex,
+      FileOptions options) {
+    this.index = index;
+    this.ownsIndex = ownsIndex;
+    this.options = options;
+    ledger = new LegacyLedger(bank, migrationPosition);
+    transactions = new LegacyTransactions(ledger, index::getIndex, options);
   }
 
   @Override
   public BatchHistory readBatch(NamedBatch batch, InstructionSpool spool) throws IOException {
-    return new LegacyBatch(ledger, getIndex(), batch, spool, options).readHistory();
+    return new LegacyBatch(ledger, index.getIndex(), batch, spool, options).readHistory();
   }
 
   @Override
@@ -185,7 +183,7 @@ public final class LegacyPayments implements EarlierPayments {
 
   @Override
   public void close() {
-    if (index != null) {
+    if (ownsIndex) {
       index.close();
     }
   }

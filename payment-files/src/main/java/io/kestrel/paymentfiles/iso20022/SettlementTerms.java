@@ -1,7 +1,6 @@
-package io.kestrel.paymentfiles;
+package io.kestrel.paymentfiles.iso20022;
 
 import io.kestrel.command.FieldParser;
-import io.kestrel.protocol.transfer.Transfer;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -14,11 +13,11 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that a pacs.008 message orders what the ledger does: to settle now, without a deadline,
- * directly between the two agents' accounts. Errors are IllegalArgumentExceptions. The reason for
- * each element is in journal/pacs008-terms.md.
+ * Checks that a message orders what the ledger does: to settle now, without a deadline, directly
+ * between the two agents' accounts. Errors are IllegalArgumentExceptions. The reason for each
+ * element is in journal/pacs008-terms.md.
  */
-final class SettlementTerms {
+public final class SettlementTerms {
   /** With COVE and INGA the money moves outside the receiver of the message. */
   private static final Set<String> SETTLEMENT_METHODS = Set.of("CLRG", "INDA");
 
@@ -26,12 +25,12 @@ final class SettlementTerms {
 
   private final Clock clock;
 
-  SettlementTerms(Clock clock) {
+  public SettlementTerms(Clock clock) {
     this.clock = clock;
   }
 
   /** Checks a field of the business application header. */
-  void validateHeaderField(MessageElement field) {
+  public void validateHeaderField(MessageElement field) {
     String text = field.getText();
     switch (field.getName()) {
       case "CpyDplct" ->
@@ -39,16 +38,19 @@ final class SettlementTerms {
               "AppHdr/CpyDplct marks the message as a copy or duplicate that is only for"
                   + " information, expected the original; a resend has PssblDplct instead");
       case "BizPrcgDt" -> requirePastTime("AppHdr/BizPrcgDt", text);
-      case "MsgDefIdr" -> {
-        if (!text.contains(Pacs008Parser.MESSAGE_NAME)) {
-          throw FieldParser.createError("AppHdr/MsgDefIdr", text, Pacs008Parser.MESSAGE_NAME);
-        }
-      }
       default -> {}
     }
   }
 
-  void validateGroupHeader(MessageElement header) {
+  /** Checks the header of a message that moves money. */
+  public void validateGroupHeader(MessageElement header) {
+    rejectDeadline(header, "XpryDtTm");
+    if (Set.of("true", "1").contains(header.getText("GrpRtr"))) {
+      throw FieldParser.createError(
+          "GrpRtr",
+          header.getText("GrpRtr"),
+          "false and one TxInf per payment, since the ledger stores no MsgId");
+    }
     validateDate(header.getText("IntrBkSttlmDt"));
     String method = header.getText("SttlmInf", "SttlmMtd");
     if (!SETTLEMENT_METHODS.contains(method)) {
@@ -63,34 +65,21 @@ final class SettlementTerms {
         "a reimbursement agent settles the payment outside this ledger too");
   }
 
-  /** Checks the transaction that {@code transfer} was read from. */
-  void validateTransaction(MessageElement header, MessageElement transaction, Transfer transfer) {
+  /**
+   * Checks the times of a transaction that moves money. {@link RouteParser} checks its agents and
+   * accounts.
+   */
+  public void validateTransaction(MessageElement header, MessageElement transaction) {
     validateDate(transaction.getText("IntrBkSttlmDt"));
     validateTimes(transaction, findDate(header, transaction));
-    rejectChildren(
-        transaction, "IntrmyAgt", "the ledger credits CdtrAgtAcct directly, not an intermediary");
     rejectChildren(
         transaction.findElement("SttlmTmIndctn"),
         "DtTm",
         "it reports a settlement that has already occurred");
-    for (String account : List.of("DbtrAgtAcct", "CdtrAgtAcct")) {
-      validateCurrency(transaction.findElement(account), transfer);
-    }
-    MessageElement settlementAccount = header.findElement("SttlmInf", "SttlmAcct");
-    validateCurrency(settlementAccount, transfer);
-    if (settlementAccount != null) {
-      String number = settlementAccount.getText("Id", "Othr", "Id");
-      if (!number.matches("0*" + transfer.payerAccount())) {
-        throw FieldParser.createError(
-            "SttlmInf/SttlmAcct/Id/Othr/Id",
-            number,
-            "the account that the ledger debits, DbtrAgtAcct=" + transfer.payerAccount());
-      }
-    }
   }
 
   /** Returns the transaction's settlement date, or else the group's, or null. */
-  static @Nullable LocalDate findDate(MessageElement header, MessageElement transaction) {
+  public static @Nullable LocalDate findDate(MessageElement header, MessageElement transaction) {
     String text = transaction.getText("IntrBkSttlmDt");
     return parseDate(text.isEmpty() ? header.getText("IntrBkSttlmDt") : text);
   }
@@ -109,22 +98,14 @@ final class SettlementTerms {
       throw FieldParser.createError(
           "IntrBkSttlmDt",
           text,
-          "no future date, since the ledger settles at once; submit the file on that date (today is %s in the time zone %s, which TZ sets)"
+          "no future date, since the ledger settles at once; submit the message on that date (today is %s in the time zone %s, which TZ sets)"
               .formatted(LocalDate.now(clock), clock.getZone()));
     }
   }
 
   private void validateTimes(MessageElement transaction, @Nullable LocalDate date) {
-    for (String name : DEADLINE_NAMES) {
-      String deadline = transaction.getText("SttlmTmReq", name);
-      if (!deadline.isEmpty()) {
-        throw FieldParser.createError(
-            "SttlmTmReq/" + name,
-            deadline,
-            "no deadline, since an outage can delay a submitted transfer past any time; remove the"
-                + " element if the payment may settle later");
-      }
-    }
+    DEADLINE_NAMES.forEach(name -> rejectDeadline(transaction, "SttlmTmReq", name));
+    rejectDeadline(transaction, "AddtlDtTm", "XpryDtTm");
     String earliestTime = transaction.getText("SttlmTmReq", "FrTm");
     if (!earliestTime.isEmpty()) {
       if (date == null) {
@@ -151,22 +132,19 @@ final class SettlementTerms {
       throw FieldParser.createError(
           name,
           dateTime,
-          "no future time, since the ledger settles at once; submit the file from %s on (it is now %s)"
+          "no future time, since the ledger settles at once; submit the message from %s on (it is now %s)"
               .formatted(time, clock.instant().truncatedTo(ChronoUnit.SECONDS)));
     }
   }
 
-  private static void validateCurrency(@Nullable MessageElement account, Transfer transfer) {
-    if (account == null) {
-      return;
-    }
-    String currency = account.getText("Ccy");
-    if (!currency.isEmpty() && !currency.equals(transfer.currency())) {
+  private static void rejectDeadline(MessageElement parent, String... path) {
+    String deadline = parent.getText(path);
+    if (!deadline.isEmpty()) {
       throw FieldParser.createError(
-          account.getName() + "/Ccy",
-          currency,
-          "the currency of IntrBkSttlmAmt, %s, since the ledger does not convert"
-              .formatted(transfer.currency()));
+          String.join("/", path),
+          deadline,
+          "no deadline, since an outage can delay a submitted transfer past any time; remove the"
+              + " element if the payment may settle later");
     }
   }
 

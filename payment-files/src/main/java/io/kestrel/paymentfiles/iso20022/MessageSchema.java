@@ -1,4 +1,4 @@
-package io.kestrel.paymentfiles;
+package io.kestrel.paymentfiles.iso20022;
 
 import static java.util.Objects.requireNonNull;
 
@@ -101,7 +101,11 @@ final class MessageSchema {
 
   private String formatElement(String typeName, Field field, boolean isAlternative) {
     XmlElement element = requireNonNull(field.getAnnotation(XmlElement.class));
-    String occurrences = element.required() || isAlternative ? "" : " minOccurs='0'";
+    String occurrences =
+        element.required()
+                || (isAlternative && !MessageFacets.isOptionalAlternative(element.name()))
+            ? ""
+            : " minOccurs='0'";
     Class<?> valueClass = field.getType();
     if (field.getGenericType() instanceof ParameterizedType list) {
       valueClass = (Class<?>) list.getActualTypeArguments()[0];
@@ -111,10 +115,13 @@ final class MessageSchema {
     String type;
     if (valueClass.isEnum()) {
       type = defineSimpleType(MessageFacets.createEnumeration(valueClass));
-    } else if (valueClass == String.class || valueClass == BigDecimal.class) {
+    } else if (valueClass == String.class
+        || valueClass == BigDecimal.class
+        || valueClass == byte[].class) {
       type = defineSimpleType(MessageFacets.getType(typeName, element.name()));
     } else if (valueClass == Boolean.class) {
       type = "xs:boolean";
+
     } else if (builtInType != null) {
       type = "xs:" + builtInType.name();
     } else {

@@ -1,5 +1,7 @@
-package io.kestrel.paymentfiles;
+package io.kestrel.paymentfiles.iso20022;
 
+import io.kestrel.command.Amounts;
+import io.kestrel.command.FieldParser;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,7 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An element of an ISO 20022 message, with its descendants. */
-final class MessageElement {
+public final class MessageElement {
   /** The decimals that are not amounts. */
   private static final Set<String> DECIMAL_NAMES = Set.of("CtrlSum", "Rate", "SeqNb", "XchgRate");
 
@@ -33,24 +35,24 @@ final class MessageElement {
     children.add(child);
   }
 
-  String getName() {
+  public String getName() {
     return name;
   }
 
-  int getLine() {
+  public int getLine() {
     return line;
   }
 
-  String getCurrency() {
+  public String getCurrency() {
     return currency;
   }
 
-  List<MessageElement> getChildren() {
+  public List<MessageElement> getChildren() {
     return children;
   }
 
   /** Returns the descendant at {@code path}, taking the first of repeated elements, or null. */
-  @Nullable MessageElement findElement(String... path) {
+  public @Nullable MessageElement findElement(String... path) {
     MessageElement element = this;
     for (int index = 0; index < path.length && element != null; index++) {
       element = element.findChild(path[index]);
@@ -68,23 +70,39 @@ final class MessageElement {
   }
 
   /** Returns the stripped text at {@code path}, or "" if that element is absent. */
-  String getText(String... path) {
+  public String getText(String... path) {
     MessageElement element = findElement(path);
     return element == null ? "" : element.text.toString().strip();
   }
 
   /** Returns the text, with one spelling for all equal decimals. The element is schema-valid. */
-  String getCanonicalText() {
+  public String getCanonicalText() {
     return currency.isEmpty() && !DECIMAL_NAMES.contains(name)
         ? getText()
         : new BigDecimal(getText()).stripTrailingZeros().toPlainString();
   }
 
   /** Visits each element of this subtree that has text, in document order. */
-  void visitValues(Consumer<MessageElement> visitor) {
+  public void visitValues(Consumer<MessageElement> visitor) {
     if (children.isEmpty() && !getText().isEmpty()) {
       visitor.accept(this);
     }
     children.forEach(child -> child.visitValues(visitor));
+  }
+
+  /** Returns this amount in minor units, or throws IllegalArgumentException. */
+  public long parseAmount() {
+    return Amounts.parse(getCanonicalText(), currency);
+  }
+
+  /**
+   * Throws IllegalArgumentException for an identifier of only white space, which the schema admits.
+   */
+  public String requireText(String... path) {
+    String value = getText(path);
+    if (value.isEmpty()) {
+      throw FieldParser.createError(String.join("/", path), value, "text other than white space");
+    }
+    return value;
   }
 }

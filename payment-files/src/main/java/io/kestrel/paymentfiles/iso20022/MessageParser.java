@@ -1,21 +1,27 @@
-package io.kestrel.paymentfiles;
+package io.kestrel.paymentfiles.iso20022;
 
+import static io.kestrel.paymentfiles.iso20022.MessageType.NAMESPACE_PREFIX;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.prowidesoftware.swift.model.mx.dic.FIToFICustomerCreditTransferV08;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.parsers.SAXParserFactory;
-import javax.xml.validation.Schema;
 import javax.xml.validation.ValidatorHandler;
 import org.apache.commons.lang3.StringUtils;
+import org.jspecify.annotations.Nullable;
 import org.xml.sax.Attributes;
+import org.xml.sax.ContentHandler;
 import org.xml.sax.InputSource;
 import org.xml.sax.Locator;
 import org.xml.sax.SAXException;
@@ -26,34 +32,43 @@ import org.xml.sax.helpers.DefaultHandler;
 import org.xml.sax.helpers.LocatorImpl;
 
 /**
- * Finds the one pacs.008 message of a file, inside any envelope, and validates it against its
+ * Finds the one ISO 20022 message of its input, inside any envelope, and validates it against its
  * schema. It holds only one record in memory: a header or a transaction.
  */
-final class Pacs008Parser extends DefaultHandler {
-  interface Listener {
-    /**
-     * Takes a field of the business application header, or a schema-valid {@code GrpHdr} or {@code
-     * CdtTrfTxInf}.
-     */
-    void acceptRecord(MessageElement record);
+public final class MessageParser extends DefaultHandler {
+  /** Receives the parts of a message in document order. */
+  public interface Listener {
+    void startMessage(MessageType type);
+
+    /** Takes a field of the business application header, before or after the message. */
+    void acceptHeaderField(MessageElement field);
+
+    /** Takes a schema-valid child of the message that is no transaction, such as {@code GrpHdr}. */
+    void acceptGroupRecord(MessageElement record);
+
+    /** Takes a schema-valid transaction. */
+    void acceptTransaction(MessageElement transaction);
 
     /** Takes the first violation of the schema in a record, or one between records. */
     void reportViolation(int line, String message);
   }
 
-  static final String MESSAGE_NAME = "pacs.008.001.08";
-  static final String NAMESPACE_PREFIX = "urn:iso:std:iso:20022:tech:xsd:";
-  private static final String NAMESPACE = NAMESPACE_PREFIX + MESSAGE_NAME;
-  private static final String MESSAGE_ELEMENT = "FIToFICstmrCdtTrf";
-  private static final Set<String> ROOT_NAMES = Set.of("Document", MESSAGE_ELEMENT);
-  private static final Set<String> RECORD_NAMES = Set.of("GrpHdr", "CdtTrfTxInf");
-  private static final Schema SCHEMA = MessageSchema.compileText(generateSchemaText());
+  private static final Set<String> GROUP_RECORD_NAMES =
+      Set.of("GrpHdr", "OrgnlGrpInf", "OrgnlGrpInfAndSts");
+
+  /** In an envelope, these would be instructions that get no answer. */
+  private static final Set<String> RESERVED_NAMES =
+      Stream.of(MessageKind.values())
+          .flatMap(kind -> Stream.of(kind.messageElement, kind.transactionElement))
+          .collect(Collectors.toSet());
+
   private static final String LOCALE_PROPERTY = "http://apache.org/xml/properties/locale";
   private static final int MAX_VIOLATION_LENGTH = 400;
+  private static final int MAX_PREFIX_COUNT = 256;
 
   /** The business areas head and nvlp are ISO's own headers and envelopes. */
   private static final Pattern OTHER_MESSAGE_NAMESPACE =
-      Pattern.compile(NAMESPACE_PREFIX + "(?!head|nvlp|" + Pattern.quote(MESSAGE_NAME) + "$).*");
+      Pattern.compile(NAMESPACE_PREFIX + "(?!head|nvlp).*");
 
   /**
    * Envelopes give the business application header various names and namespaces, so its fields
@@ -63,9 +78,14 @@ final class Pacs008Parser extends DefaultHandler {
   private static final Set<String> HEADER_FIELD_NAMES =
       Set.of("MsgDefIdr", "BizPrcgDt", "CpyDplct", "Rltd");
 
-  private final RecordLimitInputStream input;
+  private final Runnable onRecordStart;
   private final Listener listener;
-  private final ValidatorHandler validator = SCHEMA.newValidatorHandler();
+
+  /** Those declared before the message, which the value of an {@code xsi:type} can use. */
+  private final Map<String, String> namespacesByPrefix = new HashMap<>();
+
+  private ContentHandler validator = new DefaultHandler();
+  private @Nullable MessageType type;
 
   /** The open elements of the current record, outermost first. */
   private final Deque<MessageElement> openElements = new ArrayDeque<>();
@@ -81,31 +101,24 @@ final class Pacs008Parser extends DefaultHandler {
 
   private boolean isRecordValid;
 
-  Pacs008Parser(RecordLimitInputStream input, Listener listener) {
-    this.input = input;
+  /** {@code onRecordStart} lets the caller bound the bytes of each record. */
+  public MessageParser(Runnable onRecordStart, Listener listener) {
+    this.onRecordStart = onRecordStart;
     this.listener = listener;
   }
 
-  static String generateSchemaText() {
-    return MessageSchema.generateText(
-        NAMESPACE, MESSAGE_ELEMENT, FIToFICustomerCreditTransferV08.class);
-  }
-
-  /** Reads the whole file. After an exception, {@link #getLine} says where it stopped. */
-  void parseFile() throws IOException, SAXException {
-    validator.setProperty(LOCALE_PROPERTY, Locale.ROOT);
-    validator.setErrorHandler(this);
+  /** Reads the whole input. After an exception, {@link #getLine} says where it stopped. */
+  public void parseInput(InputStream input) throws IOException, SAXException {
     XMLReader reader = createReader();
     reader.setContentHandler(this);
     reader.setErrorHandler(this);
-    validator.startDocument();
     reader.parse(new InputSource(input));
-    if (recordDepth == 0) {
-      throw createRootError("the end of the file");
+    if (type == null) {
+      throw createRootError("the end of the input");
     }
   }
 
-  int getLine() {
+  public int getLine() {
     return line;
   }
 
@@ -130,6 +143,9 @@ final class Pacs008Parser extends DefaultHandler {
 
   @Override
   public void startPrefixMapping(String prefix, String namespace) throws SAXException {
+    if (type == null && namespacesByPrefix.size() < MAX_PREFIX_COUNT) {
+      namespacesByPrefix.put(prefix, namespace);
+    }
     validator.startPrefixMapping(prefix, namespace);
   }
 
@@ -143,9 +159,11 @@ final class Pacs008Parser extends DefaultHandler {
     boolean isRecordStart =
         messageDepth == 0
             ? HEADER_FIELD_NAMES.contains(name)
-            : messageDepth == recordDepth && RECORD_NAMES.contains(name);
+            : messageDepth == recordDepth
+                && (GROUP_RECORD_NAMES.contains(name)
+                    || name.equals(requireNonNull(type).kind().transactionElement));
     if (openElements.isEmpty()) {
-      input.startRecord();
+      onRecordStart.run();
       isRecordValid = true;
     }
     if (isRecordStart || !openElements.isEmpty()) {
@@ -167,28 +185,43 @@ final class Pacs008Parser extends DefaultHandler {
       // XML 1.1 admits control characters, which the status report could not repeat.
       throw new SAXException("XML version=%s, expected 1.0".formatted(source.getXMLVersion()));
     }
-    boolean isRoot = namespace.equals(NAMESPACE) && ROOT_NAMES.contains(name);
+    MessageType found = MessageType.findByNamespace(namespace);
+    boolean isRoot =
+        found != null && (name.equals("Document") || name.equals(found.kind().messageElement));
     if (!isRoot
-        && !name.equals(MESSAGE_ELEMENT)
-        && !name.equals("CdtTrfTxInf")
-        && !OTHER_MESSAGE_NAMESPACE.matcher(namespace).matches()) {
+        && !RESERVED_NAMES.contains(name)
+        && (found != null || !OTHER_MESSAGE_NAMESPACE.matcher(namespace).matches())) {
       return false;
     }
     if (recordDepth > 0) {
-      throw new SAXException(
-          "%s follows the message, expected one message in a file".formatted(name));
+      throw new SAXException("%s follows the message, expected one message".formatted(name));
     }
     if (!isRoot || !openElements.isEmpty()) {
       throw createRootError(
           "{%s}%s%s".formatted(namespace, name, isRoot ? " inside a header" : ""));
     }
-    recordDepth = name.equals(MESSAGE_ELEMENT) ? 2 : 3;
+    recordDepth = name.equals("Document") ? 3 : 2;
+    startValidation(requireNonNull(found));
     return true;
+  }
+
+  private void startValidation(MessageType messageType) throws SAXException {
+    type = messageType;
+    ValidatorHandler handler = messageType.getSchema().newValidatorHandler();
+    handler.setProperty(LOCALE_PROPERTY, Locale.ROOT);
+    handler.setErrorHandler(this);
+    handler.startDocument();
+    for (Map.Entry<String, String> mapping : namespacesByPrefix.entrySet()) {
+      handler.startPrefixMapping(mapping.getKey(), mapping.getValue());
+    }
+    validator = handler;
+    listener.startMessage(messageType);
   }
 
   private static SAXException createRootError(String actual) {
     return new SAXException(
-        "found %s, expected the element Document in the namespace %s".formatted(actual, NAMESPACE));
+        "found %s, expected the element Document in the namespace %sNAME, where NAME is one of %s"
+            .formatted(actual, NAMESPACE_PREFIX, MessageType.describeTypes()));
   }
 
   @Override
@@ -224,7 +257,13 @@ final class Pacs008Parser extends DefaultHandler {
     }
     MessageElement element = openElements.pollLast();
     if (element != null && openElements.isEmpty() && isRecordValid) {
-      listener.acceptRecord(element);
+      if (messageDepth == 0) {
+        listener.acceptHeaderField(element);
+      } else if (GROUP_RECORD_NAMES.contains(name)) {
+        listener.acceptGroupRecord(element);
+      } else {
+        listener.acceptTransaction(element);
+      }
     }
   }
 
@@ -237,13 +276,13 @@ final class Pacs008Parser extends DefaultHandler {
       String reason =
           String.valueOf(exception.getMessage())
               .replaceFirst("^cvc-\\S+ ", "")
-              .replace('"' + NAMESPACE + "\":", "");
+              .replace('"' + requireNonNull(type).getNamespace() + "\":", "");
       listener.reportViolation(
           line,
           "%s violates the schema of %s: %s"
               .formatted(
                   path.isEmpty() ? "the message" : path,
-                  MESSAGE_NAME,
+                  type.getName(),
                   StringUtils.abbreviateMiddle(reason, "...", MAX_VIOLATION_LENGTH)));
     }
   }

@@ -1,0 +1,345 @@
+package io.kestrel.gateway;
+
+import static io.kestrel.gateway.IsoMessages.createMessage;
+import static io.kestrel.gateway.IsoMessages.listValues;
+import static io.kestrel.gateway.IsoMessages.validateDocument;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.BankNetwork;
+import io.kestrel.cli.CommandResult;
+import io.kestrel.gateway.GatewayProcess.Reply;
+import io.kestrel.protocol.command.RegistryOperation;
+import io.kestrel.protocol.directory.AgentId;
+import io.kestrel.server.local.Polling;
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Bank 1 pays bank 2, in another region, with ISO 20022 messages through gateways and files. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class Iso20022Test {
+  private Path directory;
+  private BankNetwork network;
+  private GatewayProcess payer;
+  private GatewayProcess payee;
+
+  @BeforeAll
+  void startNetwork(@TempDir Path temporaryDirectory) throws Exception {
+    directory = temporaryDirectory;
+    network = new BankNetwork(directory, List.of("frankfurt", "sydney", "frankfurt", "frankfurt"));
+    network.executeCommand(
+        IntStream.rangeClosed(1, 4)
+            .mapToObj(
+                bankId ->
+                    new RegistryOperation.OpenAccounts(
+                        bankId, 100L * bankId + 1, 1, "USD", 10_000_000_00))
+            .toList());
+    network.executeCommand(
+        List.of(
+            new RegistryOperation.OpenAccounts(4, 402, 1, "EUR", 0),
+            createEntry(1, "AAAADEF0 USABA:011104238", 100L, 101L),
+            createEntry(2, "FFFFAUS0 usaba:021040078", 200L, 201L),
+            createEntry(3, "CCCCDEF0 USABA:021307481", 300L, 301L)));
+    payer = new GatewayProcess(network.getProfileFile(1));
+    payee = new GatewayProcess(network.getProfileFile(2));
+    payer.waitUntilReady();
+    payee.waitUntilReady();
+  }
+
+  @AfterAll
+  void stopNetwork() {
+    payer.close();
+    payee.close();
+    network.close();
+  }
+
+  @Test
+  void paysOnceInEveryVersionAndInterface() throws IOException {
+    UUID id = UUID.randomUUID();
+    String message = createMessage("pacs008", id);
+    List<String> position = listValues(assertPost(payer, "", message, 200, "ACSC"), "ClrSysRef");
+
+    for (String version : List.of("09", "10", "11", "12", "13")) {
+      String resend =
+          "<Envelope><AppHdr xmlns='urn:iso:std:iso:20022:tech:xsd:head.001.001.02'><MsgDefIdr>pacs.008.001.08</MsgDefIdr></AppHdr>%s</Envelope>"
+              .formatted(message.substring(message.indexOf("<Document")))
+              .replace("001.08", "001." + version);
+      assertThat(listValues(assertPost(payer, "", resend, 200, "ACSC"), "ClrSysRef"))
+          .isEqualTo(position);
+    }
+    assertThat(listValues(assertFile(1, message, 0, "ACSC"), "ClrSysRef")).isEqualTo(position);
+    Reply json =
+        payer.sendPost(
+            "/v1/transfers",
+            "{'transfer_id':'%s','payer_account':100,'payee_account':200,'amount':'10.00','currency':'EUR'}"
+                .formatted(id)
+                .replace('\'', '"'));
+    assertThat(json.status()).isEqualTo(200);
+    assertThat(json.text())
+        .contains("\"position\":" + position.getFirst() + ",", "\"reference\":\"\"");
+    assertPost(payer, "", addPayeeAccount(message, 200), 200, "ACSC");
+    assertPost(payer, "", message.replace("Chidi", "Ngozi"), 409, "RJCT AM05");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "FFFFAUS0,ZZZZAUS0,RC01",
+    "AAAADEF0,CCCCDEF0,RC01",
+    "AAAADEF0,ZZZZDEF0,RC01",
+    "FFFFAUS0,AAAADEF0,RC01",
+    "EUR,CHF,AM03"
+  })
+  void refusesUnroutablePaymentWithoutUsingItsIds(
+      String original, String replacement, String expectedCode) throws IOException {
+    String message = createMessage("pacs008", UUID.randomUUID());
+
+    assertPost(payer, "", message.replace(original, replacement), 400, "RJCT " + expectedCode);
+    assertPost(payer, "", message, 200, "ACSC");
+  }
+
+  @Test
+  void refusesAgentThatDisagreesWithItsAccount() throws IOException {
+    UUID id = UUID.randomUUID();
+    String message = createMessage("pacs008", id);
+
+    assertPost(payer, "", addPayeeAccount(message, 300), 400, "RJCT RC01");
+    assertPost(payer, "", addPayeeAccount(message, 999), 400, "RJCT RC01");
+    assertPost(payer, "", addPayeeAccount(message, 200).replace("FFFF", "ZZZZ"), 400, "RJCT RC01");
+    assertFile(1, addPayeeAccount(message, 300), 1, "RJCT RC01");
+    assertPost(payer, "", createMessage("pacs028", id), 404, "PDNG NOOR");
+  }
+
+  @Test
+  void resendKeepsItsOutcomeAfterTheDirectoryChanges() throws IOException {
+    network.executeCommand(List.of(createEntry(4, "DDDDDEF0", 400L)));
+    String message =
+        createMessage("pacs008", UUID.randomUUID())
+            .replace(
+                "<Dbtr>",
+                "<InstdAgt><FinInstnId><BICFI>DDDDDEF0</BICFI></FinInstnId></InstdAgt><Dbtr>");
+    assertPost(payer, "", message, 200, "ACSC");
+    assertPost(payer, "", message.replace("DDDD", "CCCC"), 409, "RJCT AM05");
+
+    network.executeCommand(List.of(createEntry(4, "DDDDDEF0", 402L)));
+    assertFile(1, message, 0, "ACSC");
+    network.executeCommand(List.of(createEntry(4, "EEEEDEF0", 402L)));
+    assertFile(1, message, 0, "ACSC");
+    assertThat(network.runAsBank(4, "account", "balance", 402, "--json").output())
+        .contains("\"balance\":\"0.00\"");
+  }
+
+  @Test
+  void rejectsInvalidMessageAsAWhole() throws IOException {
+    String message = createMessage("pacs008", UUID.randomUUID());
+    for (String body :
+        List.of(
+            "",
+            "{}",
+            message.replace("CLRG", "COVE"),
+            message.replace("<Document", "<!DOCTYPE Document []><Document"),
+            "<a>".repeat(50_000),
+            message
+                .replace("001.08", "001.13")
+                .replace("<NbOfTxs>", "<XpryDtTm>2999-01-01T00:00:00Z</XpryDtTm><NbOfTxs>"),
+            createMessage("pacs004", UUID.randomUUID())
+                .replace("<SttlmInf>", "<GrpRtr>true</GrpRtr><SttlmInf>"),
+            createMessage("pacs002", UUID.randomUUID()).replace("ACCP", "PDNG"))) {
+      assertThat(listValues(assertPost(payer, "", body, 400, "FF01"), "GrpSts"))
+          .containsExactly("RJCT");
+    }
+  }
+
+  @Test
+  void returnsOncePerReturnId() throws Exception {
+    UUID id = UUID.randomUUID();
+    String order = createMessage("pacs004", id);
+    assertPost(payee, "", order, 400, "RJCT NOOR");
+    String position =
+        listValues(assertPost(payer, "", createMessage("pacs008", id), 200, "ACSC"), "ClrSysRef")
+            .getFirst();
+    waitForReply(payee, "/v1/entries/" + position, id.toString());
+
+    assertPost(payee, "", order.replace("EUR", "USD"), 400, "RJCT AM03");
+    assertFile(3, order.replace("FFFFAUS0", "CCCCDEF0"), 1, "RJCT NOOR");
+    String report = assertPost(payee, "", order, 200, "ACSC");
+    String resend =
+        order
+            .replace("MSG-0601", "MSG-2")
+            .replaceAll("<OrgnlUETR>.*", "<OrgnlClrSysRef>" + position + "</OrgnlClrSysRef>");
+    assertThat(report).doesNotContain("already_settled");
+    assertThat(assertFile(2, resend, 0, "ACSC"))
+        .contains(
+            "already_settled", "<ClrSysRef>" + listValues(report, "ClrSysRef").getFirst() + "<");
+    assertPost(payee, "", order.replace("RETURN-1", "RETURN-2"), 422, "RJCT AM09");
+    assertPost(payee, "", order.replace("6.00", "1.00"), 409, "RJCT AM05");
+    String unnamedOrder = order.replaceAll("<RtrId>.*", "").replace("6.00", "1.00");
+    assertPost(payee, "", unnamedOrder, 200, "ACSC");
+    assertPost(payee, "", unnamedOrder.replace("MSG-0601", "MSG-3"), 200, "ACSC");
+    assertThat(payer.sendGet("/v1/entries/" + position + "/returns").text()).contains("\"7.00\"");
+    assertThat(
+            validateDocument(
+                payer
+                    .sendGet(
+                        "/v1/camt054?from="
+                            + listValues(report, "ClrSysRef").getFirst()
+                            + "&wait_seconds=30")
+                    .text()))
+        .contains("<Cd>AC04</Cd>", "<Tp>ORIGINAL_POSITION</Tp><Ref>" + position + "<");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ACCP,RJCT,200,409,ACSC", "RJCT,ACCP,422,422,RJCT MS03"})
+  void firstAnswerEndsReservation(
+      String firstCode,
+      String secondCode,
+      int expectedPayerStatus,
+      int expectedSecondStatus,
+      String expectedCodes)
+      throws Exception {
+    UUID id = UUID.randomUUID();
+    String message = createMessage("pacs009", id);
+    String answer = createMessage("pacs002", id);
+    String position =
+        listValues(assertPost(payer, "?reserve_for_ms=600000", message, 202, "ACSP"), "ClrSysRef")
+            .getFirst();
+    assertFile(1, message, 0, "ACSP", "--reserve-for=1h");
+    waitForReply(payee, "/v1/reservations/" + position, "open");
+    assertPost(payee, "/match", message, 202, "ACSP");
+
+    assertPost(payee, "", answer.replace("ACCP", firstCode), 200, expectedCodes);
+    assertFile(2, answer.replace("ACCP", firstCode), 0, expectedCodes);
+    assertPost(payee, "", answer.replace("ACCP", secondCode), expectedSecondStatus, expectedCodes);
+    waitForReply(payer, "/v1/reservations/" + position, "reservation_position");
+    assertPost(payer, "?reserve_for_ms=600000", message, expectedPayerStatus, expectedCodes);
+    assertPost(
+        payer,
+        "",
+        createMessage("pacs028", id)
+            .replaceAll(
+                "<OrgnlUETR>.*",
+                "<OrgnlTxId>" + listValues(message, "TxId").getFirst() + "</OrgnlTxId>"),
+        expectedPayerStatus,
+        expectedCodes);
+  }
+
+  @Test
+  void payeeMatchesCreditWithThePayersMessage() throws IOException {
+    UUID id = UUID.randomUUID();
+    String message = createMessage("pacs008", id);
+    assertPost(payee, "/match", message, 404, "PDNG NOOR");
+    String position =
+        listValues(assertPost(payer, "", message, 200, "ACSC"), "ClrSysRef").getFirst();
+
+    String notification =
+        validateDocument(payee.sendGet("/v1/camt054?wait_seconds=30&from=" + position).text());
+    assertThat(listValues(notification, "UETR")).containsExactly(id.toString());
+    assertThat(
+            validateDocument(
+                network.runAsBank(2, "feed", "--camt054", "--from", position).output()))
+        .endsWith(notification.substring(notification.indexOf("<Ntfctn>")));
+    assertThat(payer.sendGet("/v1/camt054?from=" + position).status()).isEqualTo(204);
+    assertFile(2, message, 0, "ACSC", "--match");
+    assertPost(payee, "/match", message.replace("Chidi", "Ngozi"), 409, "RJCT AM05");
+    assertPost(payee, "/match", message.replace("10.00", "11.00"), 409, "RJCT AM05");
+    assertPost(payee, "", message, 400, "RJCT RC01");
+  }
+
+  /** Three of the payments have one UETR, and two of those have one payer. */
+  @Test
+  @EnabledIfEnvironmentVariable(named = "KESTREL_ISO20022_VECTORS", matches = ".+")
+  void answersPublicSamples() throws Exception {
+    network.executeCommand(List.of(createEntry(4, "USABA:231981435", 401L)));
+    String request = readSample("CustomerCreditTransfer_Scenario3_Step2_pacs.028");
+    String order = readSample("PaymentReturn_Scenario1_Step4_pacs.004");
+
+    assertPost(payer, "", request, 404, "PDNG NOOR");
+    String report =
+        assertPost(
+            payer, "", readSample("CustomerCreditTransfer_Scenario3_Step1_pacs.008"), 200, "ACSC");
+    assertFile(1, request, 0, "ACSC");
+    assertFile(3, readSample("CustomerCreditTransfer_Scenario5_Step1_pacs.008"), 0, "ACSC");
+    assertPost(payer, "", readSample("PaymentReturn_Scenario1_Step1_pacs.008"), 409, "RJCT AM05");
+    waitForReply(payee, "/v1/entries/" + listValues(report, "ClrSysRef").getFirst(), "510000.74");
+    assertPost(payee, "", order, 200, "ACSC");
+    assertFile(2, order, 0, "ACSC");
+    assertThat(payee.sendGet("/v1/accounts/201/balance").text()).contains("\"359000.00\"");
+  }
+
+  private static String readSample(String name) throws IOException {
+    return Files.readString(Path.of(requireNonNull(IsoMessages.VECTOR_DIRECTORY), name + ".xml"));
+  }
+
+  /** A receipt of one region does not show that another has executed the entry. */
+  private static void waitForReply(GatewayProcess gateway, String path, String expectedText)
+      throws IOException, InterruptedException {
+    HttpRequest.Builder request = gateway.createRequest(path);
+    assertThat(
+            Polling.waitUntil(
+                () -> gateway.sendRequest(request).text().contains(expectedText),
+                Duration.ofMinutes(1)))
+        .isTrue();
+  }
+
+  private static RegistryOperation createEntry(int bankId, String agents, Long... accounts) {
+    return new RegistryOperation.SetDirectoryEntry(
+        bankId, Stream.of(agents.split(" ", -1)).map(AgentId::parse).toList(), List.of(accounts));
+  }
+
+  private static String addPayeeAccount(String message, long account) {
+    return message.replace(
+        "<Cdtr>",
+        "<CdtrAgtAcct><Id><Othr><Id>" + account + "</Id></Othr></Id></CdtrAgtAcct><Cdtr>");
+  }
+
+  private static String assertPost(
+      GatewayProcess gateway,
+      String pathSuffix,
+      String message,
+      int expectedStatus,
+      String expectedCodes)
+      throws IOException {
+    Reply reply = gateway.sendPost("/v1/iso20022" + pathSuffix, message);
+    assertThat(reply.status()).as(reply.text()).isEqualTo(expectedStatus);
+    return assertCodes(reply.text(), expectedCodes);
+  }
+
+  private String assertFile(
+      int bankId, String message, int expectedExitCode, String expectedCodes, String... options)
+      throws IOException {
+    String name = UUID.randomUUID().toString();
+    Path file = Files.writeString(directory.resolve(name + ".xml"), message);
+    CommandResult result =
+        network.runAsBank(
+            bankId,
+            Stream.concat(Stream.of("transfer", "submit", "--file=" + file), Stream.of(options))
+                .toArray());
+    assertThat(result.exitCode())
+        .as(result.output() + result.errorOutput())
+        .isEqualTo(expectedExitCode);
+    return assertCodes(Files.readString(directory.resolve(name + ".result.xml")), expectedCodes);
+  }
+
+  /** {@code expectedCodes} has the statuses, and then the reason codes. */
+  private static String assertCodes(String report, String expectedCodes) {
+    assertThat(
+            Stream.concat(listValues(report, "TxSts").stream(), listValues(report, "Cd").stream()))
+        .as(report)
+        .containsExactly(expectedCodes.split(" ", -1));
+    return validateDocument(report);
+  }
+}

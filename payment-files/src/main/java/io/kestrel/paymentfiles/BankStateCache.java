@@ -1,0 +1,99 @@
+package io.kestrel.paymentfiles;
+
+import io.kestrel.client.BankClient;
+import io.kestrel.client.BankIdentity;
+import io.kestrel.client.Directory;
+import io.kestrel.client.Verified;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the directory and the bank's identity, so that a payment waits for no read. From its first
+ * use on, a thread refreshes them. Thread-safe.
+ */
+final class BankStateCache implements AutoCloseable {
+  private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(2);
+
+  /** No payment is routed by a directory that was replaced longer ago. */
+  private static final Duration MAX_AGE = Duration.ofSeconds(5);
+
+  /** {@code startNanos} is when the reads began. */
+  record Snapshot(Verified<Directory> directory, BankIdentity identity, long startNanos) {
+    boolean isUsable() {
+      return System.nanoTime() - startNanos < MAX_AGE.toNanos()
+          && !directory.freshness().isStale()
+          && identity.isMigrated();
+    }
+  }
+
+  private final BankClient bank;
+  private final AtomicReference<@Nullable Snapshot> latest = new AtomicReference<>();
+  private final Thread refresher =
+      Thread.ofVirtual().name("directory-refresh").unstarted(this::refreshPeriodically);
+
+  /** The read that callers without a usable snapshot share. Guarded by this. */
+  private @Nullable CompletableFuture<Snapshot> sharedRead;
+
+  BankStateCache(BankClient bank) {
+    this.bank = bank;
+  }
+
+  /** Throws {@link CompletionException} if a read is needed, and fails. */
+  Snapshot getSnapshot() {
+    Snapshot snapshot = latest.get();
+    return snapshot != null && snapshot.isUsable() ? snapshot : shareRead().join();
+  }
+
+  /** Returns a snapshot that includes everything committed before this call, unless it is stale. */
+  Snapshot readSnapshot() {
+    return startRead().join();
+  }
+
+  private synchronized CompletableFuture<Snapshot> shareRead() {
+    if (sharedRead == null) {
+      refresher.start();
+    }
+    if (sharedRead == null || sharedRead.isDone()) {
+      sharedRead = startRead();
+    }
+    return sharedRead;
+  }
+
+  private CompletableFuture<Snapshot> startRead() {
+    long startNanos = System.nanoTime();
+    Snapshot previous = latest.get();
+    // An identity with a key policy never changes.
+    CompletableFuture<BankIdentity> identity =
+        previous != null && previous.identity.keyPolicy() != null
+            ? CompletableFuture.completedFuture(previous.identity)
+            : bank.getIdentity().thenApply(Verified::value);
+    return bank.getDirectory()
+        .thenCombine(
+            identity,
+            (directory, bankIdentity) -> {
+              Snapshot snapshot = new Snapshot(directory, bankIdentity, startNanos);
+              latest.updateAndGet(
+                  known -> known == null || startNanos - known.startNanos > 0 ? snapshot : known);
+              return snapshot;
+            });
+  }
+
+  private void refreshPeriodically() {
+    try {
+      while (true) {
+        Thread.sleep(REFRESH_INTERVAL);
+        // After a failure the snapshot expires, and the next caller gets the error.
+        var _ = shareRead();
+      }
+    } catch (InterruptedException _) {
+      // The cache is closed.
+    }
+  }
+
+  @Override
+  public void close() {
+    refresher.interrupt();
+  }
+}

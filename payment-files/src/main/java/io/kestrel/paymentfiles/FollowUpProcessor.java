@@ -1,0 +1,237 @@
+package io.kestrel.paymentfiles;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.client.BankClient;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.PaymentKeys;
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.Verified;
+import io.kestrel.command.Staleness;
+import io.kestrel.paymentfiles.iso20022.RefusalException;
+import io.kestrel.paymentfiles.iso20022.TransactionStatus;
+import io.kestrel.paymentfiles.iso20022.TransactionStatus.State;
+import io.kestrel.protocol.entry.Entry;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.transfer.KeyPolicy;
+import io.kestrel.protocol.transfer.Transfer;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers the transactions of one message that refer to earlier payments. Calls block, and throw as
+ * those of {@link IncomingPayments} do. Thread-safe.
+ */
+final class FollowUpProcessor {
+  private final BankClient bank;
+  private final IncomingPayments incoming;
+  private final @Nullable KeyPolicy keyPolicy;
+  private final Consumer<Outcome> outcomeListener;
+
+  /** Guarded by its own lock. */
+  private final TransferIdMap returnCounts = new TransferIdMap();
+
+  FollowUpProcessor(
+      IncomingPayments incoming, @Nullable KeyPolicy keyPolicy, Consumer<Outcome> outcomeListener) {
+    this.bank = incoming.bank();
+    this.incoming = incoming;
+    this.keyPolicy = keyPolicy;
+    this.outcomeListener = outcomeListener;
+  }
+
+  /** Returns the keys under which this bank may have submitted the original of {@code request}. */
+  private List<UUID> listOwnKeys(FollowUp request) {
+    return keyPolicy == KeyPolicy.UETR_ONLY
+        ? Stream.ofNullable(request.ids().findUetr()).toList()
+        : request.ids().listKeys();
+  }
+
+  /** Answers a pacs.028, given the look-up of its keys among this bank's payments. */
+  TransactionStatus readStatus(FollowUp request, Verified<Map<UUID, Outcome>> ownOutcomes) {
+    for (UUID key : listOwnKeys(request)) {
+      Outcome outcome = ownOutcomes.value().get(key);
+      if (outcome instanceof Outcome.Saved(TransferReceipt payment)) {
+        String mismatch =
+            request.ids().hasOtherUetr(payment.getTransfer())
+                ? "the TxId belongs to " + InstructionResult.describeEntry(payment)
+                : request.findAmountMismatch(payment);
+        return mismatch == null
+            ? TransactionStatus.createRecorded(incoming.readLatestEntry(payment))
+            : TransactionStatus.createConflict(mismatch);
+      }
+      if (outcome != null) {
+        return describeOutcome(outcome);
+      }
+    }
+    Staleness.requireCurrent(ownOutcomes);
+    return TransactionStatus.createUnrecorded(
+        State.NOT_RECORDED,
+        "NOOR",
+        "not_recorded: bank %d has made no payment under these identifiers so far; %s"
+            .formatted(
+                bank.getBankId(),
+                request.ids().uetr().isEmpty()
+                    ? "if it has a UETR, ask with that"
+                    : "submit it, or cancel it"));
+  }
+
+  /** Compares a transaction of the payer's message with the payment that this bank has received. */
+  TransactionStatus matchCredit(Instruction row) {
+    TransferReceipt payment;
+    try {
+      payment =
+          incoming.getPayment(
+              (Identifiers.Transaction) row.identifiers(),
+              Entry.NO_POSITION,
+              requireNonNull(row.route()));
+    } catch (RefusalException refusal) {
+      if (refusal.getReasonCode().equals("NOOR")) {
+        return TransactionStatus.createUnrecorded(
+            State.NOT_RECORDED, "NOOR", "not_recorded: " + refusal.getMessage());
+      }
+      throw refusal;
+    }
+    Transfer recorded = payment.getTransfer();
+    if (recorded.amount() != row.transfer().amount()
+        || !recorded.currency().equals(row.transfer().currency())) {
+      return TransactionStatus.createConflict(
+          "the amount differs from that of the payment at position=" + payment.getPosition());
+    }
+    if (!Objects.equals(
+        recorded.detailsHash(),
+        row.withAccounts(recorded.payerAccount(), recorded.payeeAccount()).hashDetails())) {
+      return TransactionStatus.createConflict(
+          "the payment at position=%d has these identifiers and this amount, but %s"
+              .formatted(
+                  payment.getPosition(),
+                  recorded.detailsHash() == null ? "no details hash to compare" : "other details"));
+    }
+    return TransactionStatus.createRecorded(incoming.readLatestEntry(payment));
+  }
+
+  /** Executes a pacs.004. */
+  TransactionStatus returnPayment(FollowUp order) {
+    TransferReceipt payment = getOriginal(order);
+    TransferReceipt credit = incoming.readLatestEntry(payment);
+    FollowUp.Amount amount = requireNonNull(order.returnedAmount());
+    if (credit.getResult() != ResultCode.OK) {
+      throw new RefusalException(
+          "NOOR",
+          "the reservation at position=%d has result=%s, expected a settled payment"
+              .formatted(payment.getPosition(), credit.getResult().getName()));
+    }
+    if (!amount.currency().equals(credit.getTransfer().currency())) {
+      throw new RefusalException(
+          "AM03",
+          "RtrdIntrBkSttlmAmt=%s, expected the original's currency %s"
+              .formatted(amount, credit.getTransfer().currency()));
+    }
+    UUID id =
+        deriveReturnId(
+            payment,
+            order.returnId().isEmpty()
+                ? "amount=" + amount.minorUnits()
+                : "id=" + order.returnId());
+    synchronized (returnCounts) {
+      if (returnCounts.incrementValue(id) > 1) {
+        return TransactionStatus.createConflict(
+            "another transaction of the message is the same return; give each its own RtrId");
+      }
+    }
+    Outcome outcome =
+        awaitOutcome(
+            bank.returnTransfer(
+                id,
+                credit.getPosition(),
+                amount.minorUnits(),
+                order.code().getBytes(UTF_8),
+                bank.getRecoveryCount()));
+    boolean isEarlier =
+        outcome instanceof Outcome.Saved(TransferReceipt receipt)
+            && receipt.getResult() == ResultCode.OK
+            && receipt.getPosition() < payment.getCheckpoint().size();
+    return describeOutcome(outcome)
+        .withNote(
+            isEarlier
+                ? "already_settled: an earlier message made this return; a further one needs a new"
+                    + " RtrId"
+                : "");
+  }
+
+  /** Executes a pacs.002, and returns the status of the reserved payment. */
+  TransactionStatus answerReservation(FollowUp answer) {
+    TransferReceipt reservation = getOriginal(answer);
+    boolean isRejection = answer.code().equals(FollowUp.REJECTION_CODE);
+    TransferReceipt latest = incoming.readLatestEntry(reservation);
+    String note = "";
+    if (latest.getResult() == ResultCode.RESERVED) {
+      // A reservation ends once under any IDs. A derived ID would make a failed commit final.
+      UUID id = UUID.randomUUID();
+      Outcome outcome =
+          awaitOutcome(
+              isRejection
+                  ? bank.rejectReservation(id, reservation)
+                  : bank.commitReservation(id, reservation, reservation.getTransfer().amount()));
+      if (!(outcome instanceof Outcome.Saved(TransferReceipt receipt))) {
+        return describeOutcome(outcome);
+      }
+      boolean hasEnded = receipt.getResult().isSuccess();
+      latest = hasEnded ? receipt : incoming.readLatestEntry(reservation);
+      note = hasEnded ? "" : "this answer had no effect: " + receipt.getResult().getName();
+    }
+    TransactionStatus status = TransactionStatus.createRecorded(latest).withNote(note);
+    return switch (status.state()) {
+      case FAILED -> isRejection ? status.withState(State.RELEASED) : status;
+      case RESERVED -> status.withState(State.STILL_RESERVED);
+      case SETTLED ->
+          isRejection
+              ? status
+                  .withState(State.NOT_RELEASED)
+                  .withNote("the payment is settled; return it with a pacs.004")
+              : status;
+      default -> status;
+    };
+  }
+
+  private TransferReceipt getOriginal(FollowUp followUp) {
+    TransferReceipt payment =
+        incoming.getPayment(followUp.ids(), followUp.position(), followUp.route());
+    String mismatch = followUp.findAmountMismatch(payment);
+    if (mismatch != null) {
+      throw new RefusalException("AM09", mismatch);
+    }
+    return payment;
+  }
+
+  /** Uses the original's recorded ID, which is the same however a resend names the original. */
+  private static UUID deriveReturnId(TransferReceipt original, String suffix) {
+    return PaymentKeys.deriveKey(
+        "return", original.getBankId() + "," + original.getTransfer().id() + "," + suffix);
+  }
+
+  private Outcome awaitOutcome(CompletableFuture<Outcome> submission) {
+    Outcome outcome = submission.join();
+    outcomeListener.accept(outcome);
+    return outcome;
+  }
+
+  private static TransactionStatus describeOutcome(Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Saved(TransferReceipt receipt) -> TransactionStatus.createRecorded(receipt);
+      case Outcome.Conflict(TransferReceipt receipt) ->
+          TransactionStatus.createConflict(
+              "an identifier is recorded with other content, as "
+                  + InstructionResult.describeEntry(receipt));
+      default ->
+          TransactionStatus.createUnrecorded(
+              State.PENDING, "", InstructionResult.describePending(outcome));
+    };
+  }
+}

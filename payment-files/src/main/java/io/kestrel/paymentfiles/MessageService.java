@@ -1,0 +1,211 @@
+package io.kestrel.paymentfiles;
+
+import io.kestrel.client.BankClient;
+import io.kestrel.client.BankIdentity;
+import io.kestrel.client.Directory;
+import io.kestrel.client.Outcome;
+import io.kestrel.command.Staleness;
+import io.kestrel.paymentfiles.iso20022.StatusReportWriter;
+import io.kestrel.paymentfiles.iso20022.TransactionStatus.State;
+import io.kestrel.protocol.transfer.KeyPolicy;
+import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.support.InputException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.EnumSet;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.commons.io.output.StringBuilderWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers ISO 20022 messages in memory, with the steps of a {@link PaymentFile}, for a process that
+ * serves many. Thread-safe.
+ */
+public final class MessageService implements AutoCloseable {
+  /** A parsed message, which may be invalid. It can be answered once. */
+  public static final class Message {
+    private final InstructionSpool spool = InstructionSpool.createInMemory();
+    private final FileOptions options;
+    private final String id;
+    private final String name;
+    private @Nullable MessageHeader header;
+    private String errors = "";
+
+    /** Validates {@code body}, and retains none of it. */
+    public Message(byte[] body, FileOptions options) {
+      this.options = options;
+      MessageReader reader =
+          new MessageReader(
+              new RecordLimitInputStream(new ByteArrayInputStream(body)),
+              spool,
+              Clock.system(ZoneId.systemDefault()));
+      try {
+        MessageHeader parsedHeader = reader.readMessage();
+        spool.startReading();
+        options.validateMode(parsedHeader.type().kind().isCreditTransfer());
+        header = parsedHeader;
+      } catch (InputException exception) {
+        errors = String.valueOf(exception.getMessage());
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+      id = reader.getMessageId();
+      name = reader.getMessageName();
+    }
+
+    public int getTransactionCount() {
+      return spool.getInstructionCount();
+    }
+
+    /** Returns how many reads of the ledger the answer has open at a time. */
+    public int getConcurrentReadCount() {
+      return header == null || header.ordersPayments(options)
+          ? 0
+          : Math.min(getTransactionCount(), FollowUpRun.PAGE_TRANSACTION_COUNT);
+    }
+  }
+
+  /**
+   * A pacs.002, and the states of its transactions. An invalid message is {@link State#REFUSED}.
+   */
+  public record Answer(String report, Set<State> states) {}
+
+  private final BankClient bank;
+  private final EarlierPayments.Factory earlierPayments;
+  private final BankStateCache cache;
+
+  public MessageService(BankClient bank, EarlierPayments.Factory earlierPayments) {
+    this.bank = bank;
+    this.earlierPayments = earlierPayments;
+    cache = new BankStateCache(bank);
+  }
+
+  /**
+   * Executes {@code message}, and passes the outcome of each submission to {@code outcomeListener},
+   * on any thread.
+   *
+   * @throws CompletionException if a read fails before anything is sent
+   * @throws CommandFailure if the bank is not migrated
+   */
+  public Answer answerMessage(Message message, Consumer<Outcome> outcomeListener)
+      throws IOException, InterruptedException {
+    MessageHeader header = message.header;
+    if (header == null) {
+      return rejectMessage(message, message.errors);
+    }
+    LedgerClient ledger = new CachedClient(outcomeListener);
+    Writer report = new StringBuilderWriter();
+    try {
+      Set<State> states =
+          header.ordersPayments(message.options)
+              ? submitPayments(ledger, message, header.createWriter(report))
+              : new FollowUpRun(bank, ledger, message.spool, header, outcomeListener)
+                  .writeReport(report, status -> status)
+                  .keySet();
+      return new Answer(report.toString(), states);
+    } catch (InputException exception) {
+      return rejectMessage(message, String.valueOf(exception.getMessage()));
+    }
+  }
+
+  private Set<State> submitPayments(LedgerClient ledger, Message message, ResultWriter writer)
+      throws IOException, InterruptedException {
+    LedgerClient.BankStatus status =
+        FileSubmission.prepareBank(ledger, message.spool, "the message");
+    Set<State> states = EnumSet.noneOf(State.class);
+    try (EarlierPayments payments =
+        earlierPayments.openIfPresent(ledger, status, message.options)) {
+      FileSubmission submission =
+          new FileSubmission(ledger, status, message.spool, null, payments, message.options);
+      while (submission.hasMoreResults()) {
+        for (InstructionResult result : submission.awaitNextResults()) {
+          writer.writeResult(result);
+          states.add(result.toTransactionStatus().state());
+        }
+      }
+    }
+    writer.finish();
+    return states;
+  }
+
+  private static Answer rejectMessage(Message message, String errors) throws IOException {
+    Writer report = new StringBuilderWriter();
+    StatusReportWriter.writeRejection(report, message.id, message.name, errors.lines().toList());
+    return new Answer(report.toString(), Set.of(State.REFUSED));
+  }
+
+  @Override
+  public void close() {
+    cache.close();
+  }
+
+  /** The client of one message. */
+  private final class CachedClient extends SdkLedgerClient {
+    private final Consumer<Outcome> outcomeListener;
+    private BankStateCache.@Nullable Snapshot snapshot;
+
+    CachedClient(Consumer<Outcome> outcomeListener) {
+      super(bank);
+      this.outcomeListener = outcomeListener;
+    }
+
+    /** The caller repeats a refused message, so the window does not. */
+    @Override
+    public Duration getTimeout() {
+      return Duration.ZERO;
+    }
+
+    private BankStateCache.Snapshot getSnapshot() {
+      if (snapshot == null) {
+        snapshot = cache.getSnapshot();
+      }
+      return snapshot;
+    }
+
+    /** Reports no staleness, since the SDK refuses a submission without a quorum. */
+    @Override
+    public BankStatus readStatus() {
+      BankIdentity identity = getSnapshot().identity();
+      return new BankStatus(
+          getSnapshot().directory().checkpoint().size(),
+          null,
+          identity.isMigrated()
+              ? OptionalLong.of(identity.migrationPosition())
+              : OptionalLong.empty(),
+          identity.keyPolicy());
+    }
+
+    @Override
+    public Directory readDirectory(boolean mustBeCurrent) {
+      if (mustBeCurrent) {
+        snapshot = cache.readSnapshot();
+        Staleness.requireCurrent(snapshot.directory());
+      }
+      return getSnapshot().directory().value();
+    }
+
+    @Override
+    public void chooseKeyPolicy(KeyPolicy policy) {
+      super.chooseKeyPolicy(policy);
+      snapshot = cache.readSnapshot();
+    }
+
+    @Override
+    public CompletableFuture<Outcome> submit(Transfer transfer) {
+      return super.submit(transfer)
+          .thenApply(
+              outcome -> {
+                outcomeListener.accept(outcome);
+                return outcome;
+              });
+    }
+  }
+}
