@@ -2,16 +2,21 @@ package io.kestrel.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.BufferedReader;
-import java.io.EOFException;
+import io.kestrel.client.BankClient;
+import io.kestrel.client.ClientSettings;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.RegionConnection;
+import io.kestrel.command.profile.ClientProfile;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -24,32 +29,86 @@ import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
 /**
- * Sends open-loop load from account 1 to account 3 of a sandbox through a gateway. Latency runs
- * from a call's scheduled time. Arguments: URL, token file, transfers/s, transfers per call,
- * seconds.
+ * Sends open-loop load from account 1 to account 3 of a sandbox. Latency runs from a call's
+ * scheduled time.
+ *
+ * <p>Arguments: the gateway's URL, its token file, transfers/s, the calls' form, and seconds. The
+ * form is a number of JSON transfers per call, or {@code pacs008}. The baseline {@code sdk} uses no
+ * gateway, and takes a profile instead of the token file.
  */
 final class GatewayBenchmark {
-  private static final int WARM_UP_SECONDS = 10;
+  private static final int RAMP_SECONDS = 10;
+  private static final int WARM_UP_SECONDS = 15;
 
   private final Queue<Socket> idleSockets = new ConcurrentLinkedQueue<>();
   private final Histogram latencyMillis = new ConcurrentHistogram(3);
   private final AtomicLong failedCallCount = new AtomicLong();
-  private final URI url;
-  private final String token;
   private final int batchSize;
 
-  private GatewayBenchmark(URI url, String token, int batchSize) {
-    this.url = url;
-    this.token = token;
-    this.batchSize = batchSize;
+  /** Makes one call, and returns whether all of its transfers settled. */
+  private final Callable<Boolean> call;
+
+  private GatewayBenchmark(BankClient bank) {
+    batchSize = 1;
+    call =
+        () ->
+            bank.submit(new Transfer(UUID.randomUUID(), 1, 3, 1, "EUR", new byte[0])).join()
+                    instanceof Outcome.Saved saved
+                && saved.receipt().getResult() == ResultCode.OK;
+  }
+
+  private GatewayBenchmark(URI url, String token, String form) throws IOException {
+    if (form.equals("pacs008")) {
+      batchSize = 1;
+      String[] parts =
+          Files.readString(Path.of(System.getProperty("message", "examples/iso20022/pacs008.xml")))
+              .replaceAll("Ccy=\"...\">[0-9.]+", "Ccy=\"EUR\">0.01")
+              .split("(?<=<UETR>)[^<]*", 2);
+      call =
+          () ->
+              sendCall(
+                      url,
+                      token,
+                      "iso20022",
+                      parts[0] + UUID.randomUUID() + parts[1],
+                      "</Document>\n")
+                  .contains("<TxSts>ACSC<");
+    } else {
+      batchSize = Integer.parseInt(form);
+      call =
+          batchSize == 1
+              ? () ->
+                  sendCall(url, token, "transfers", formatTransfer(), "}\n")
+                      .contains("\"result\":\"ok\"")
+              : () ->
+                  sendCall(
+                          url,
+                          token,
+                          "batches",
+                          Stream.generate(GatewayBenchmark::formatTransfer)
+                              .limit(batchSize)
+                              .collect(Collectors.joining(",", "{\"transfers\":[", "]}")),
+                          "}\n")
+                      .contains("\"settled_count\":" + batchSize + ",");
+    }
   }
 
   static void main(String[] arguments) throws IOException {
-    new GatewayBenchmark(
-            URI.create(arguments[0]),
-            Files.readString(Path.of(arguments[1])).strip(),
-            Integer.parseInt(arguments[3]))
-        .measureLoad(Long.parseLong(arguments[2]), Long.parseLong(arguments[4]));
+    long transfersPerSecond = Long.parseLong(arguments[2]);
+    long durationSeconds = Long.parseLong(arguments[4]);
+    if (!arguments[3].equals("sdk")) {
+      new GatewayBenchmark(
+              URI.create(arguments[0]),
+              Files.readString(Path.of(arguments[1])).strip(),
+              arguments[3])
+          .measureLoad(transfersPerSecond, durationSeconds);
+      return;
+    }
+    ClientProfile profile = ClientProfile.read(Path.of(arguments[1]));
+    try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT)) {
+      new GatewayBenchmark(connection.openBank(1, profile.keyId(), profile.readSigner()))
+          .measureLoad(transfersPerSecond, durationSeconds);
+    }
   }
 
   private void measureLoad(long transfersPerSecond, long durationSeconds) {
@@ -64,10 +123,9 @@ final class GatewayBenchmark {
           LockSupport.parkNanos(scheduledNanos - System.nanoTime());
         }
         executor.execute(() -> measureCall(scheduledNanos, isMeasured));
-        // The rate rises during the warm-up.
-        offset +=
-            intervalNanos
-                + (isMeasured ? 0 : -10 * intervalNanos * (offset / 1000) / (warmUpNanos / 1000));
+        // The rate rises from 1/11 of its target during the ramp.
+        double remainingRamp = Math.max(0, 1 - (offset + warmUpNanos) / (RAMP_SECONDS * 1e9));
+        offset += (long) (intervalNanos * (1 + 10 * remainingRamp));
       }
     }
     System.out.printf(
@@ -82,11 +140,8 @@ final class GatewayBenchmark {
   private void measureCall(long scheduledNanos, boolean isMeasured) {
     boolean isSettled;
     try {
-      isSettled =
-          sendCall()
-              .contains(
-                  batchSize == 1 ? "\"result\":\"ok\"" : "\"settled_count\":" + batchSize + ",");
-    } catch (IOException _) {
+      isSettled = call.call();
+    } catch (Exception _) {
       isSettled = false;
     }
     if (isMeasured && isSettled) {
@@ -96,39 +151,37 @@ final class GatewayBenchmark {
     }
   }
 
-  /** Uses a plain socket, so that the generator costs little. A reply's body ends with "}\n". */
-  private String sendCall() throws IOException {
-    String transfers =
-        Stream.generate(
-                () ->
-                    "{\"transfer_id\":\""
-                        + UUID.randomUUID()
-                        + "\",\"payer_account\":1,\"payee_account\":3,\"amount\":\"0.01\",\"currency\":\"EUR\"}")
-            .limit(batchSize)
-            .collect(Collectors.joining(","));
-    String body = batchSize == 1 ? transfers : "{\"transfers\":[" + transfers + "]}";
+  private static String formatTransfer() {
+    return "{\"transfer_id\":\""
+        + UUID.randomUUID()
+        + "\",\"payer_account\":1,\"payee_account\":3,\"amount\":\"0.01\",\"currency\":\"EUR\"}";
+  }
+
+  /**
+   * Uses a plain socket, so that the generator costs little. Returns a successful response, which
+   * ends with {@code responseSuffix}.
+   */
+  private String sendCall(URI url, String token, String path, String body, String responseSuffix)
+      throws IOException {
     Socket idleSocket = idleSockets.poll();
     Socket socket = idleSocket != null ? idleSocket : new Socket(url.getHost(), url.getPort());
     socket
         .getOutputStream()
         .write(
             "POST /v1/%s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
-                .formatted(
-                    batchSize == 1 ? "transfers" : "batches",
-                    url.getAuthority(),
-                    token,
-                    body.length(),
-                    body)
+                .formatted(path, url.getAuthority(), token, body.getBytes(UTF_8).length, body)
                 .getBytes(UTF_8));
-    BufferedReader reply =
-        new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
-    for (String line = reply.readLine(); line != null; line = reply.readLine()) {
-      if (line.startsWith("{")) {
-        idleSockets.add(socket);
-        return line;
+    byte[] buffer = new byte[4096];
+    String response = "";
+    while (!response.endsWith(responseSuffix)) {
+      int byteCount = socket.getInputStream().read(buffer);
+      response += new String(buffer, 0, Math.max(0, byteCount), UTF_8);
+      if (byteCount < 0 || !response.startsWith("HTTP/1.1 200")) {
+        socket.close();
+        throw new IOException("incomplete or unsuccessful response: " + response);
       }
     }
-    socket.close();
-    throw new EOFException("the gateway closed the connection");
+    idleSockets.add(socket);
+    return response;
   }
 }
