@@ -68,7 +68,7 @@ class ArchitectureTest {
     "support, protocol|support",
     // A bank's modules use no code of the replica.
     "command, protocol|client|support|command",
-    "gateway, protocol|client|support|command|gateway",
+    "gateway, protocol|client|support|command|paymentfiles|gateway",
     "paymentfiles, protocol|client|support|command|paymentfiles",
     "auditor, protocol|ledger|core|storage|support|server|client|command|auditor",
     "server, protocol|consensus|ledger|core|storage|support|server",
