@@ -38,7 +38,9 @@ public final class AuditOptions {
     List<Configuration> checkResult(AuditReport report, Ledger ledger, List<Configuration> proved);
   }
 
-  /** Audits {@code source}, or throws {@link AuditFailure}. */
+  public List<TreeHead> getCheckpoints() { return checkpoints; }
+
+/** Audits {@code source}, or throws {@link AuditFailure}. */
   AuditReport auditLedger(
       LedgerSource source,
       @Nullable Path stateDirectory,

@@ -164,8 +164,7 @@ final class LedgerAuditor implements AutoCloseable {
     }
     if (isNew
         && entry instanceof TransferEntry transfer
-        && transfer.transfer().getKind().isSubmitted()
-        && !transfer.isCreditCopy()) {
+        && RecordedRequest.isSigned(transfer)) {
       addToRequest(transfer.request(), bytes);
     }
     entryCounts[entry.getKind().ordinal()] += isNew ? 1 : 0;
@@ -239,10 +238,8 @@ final class LedgerAuditor implements AutoCloseable {
 
   private void addToRequest(@Nullable RequestSignature signature, byte[] entry) {
     if (signature != null) {
-      Bank bank = replayer.getLedger().findBank(signature.header().bankId());
-      PublicKey key = bank == null ? null : bank.findKey(signature.header().keyId());
-      chunkRequests.add(new RecordedRequest(size, signature, key, new ArrayList<>()));
-      requestCount++;
+      chunkRequests.add(RecordedRequest.createEmpty(size, signature, getLedger()));
+requestCount++;
     }
     chunkRequests.getLast().entries().add(entry);
   }

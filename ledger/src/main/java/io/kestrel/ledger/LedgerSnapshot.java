@@ -70,8 +70,9 @@ public final class LedgerSnapshot implements Encodable {
     return Hash.compute(Domain.RECOVERED_STATE, toBytes());
   }
 
-  @Override
-  public void encode(ByteWriter writer) {
+  public CertifiedRuns getCertifiedRuns() { return governance.getCertifiedRuns(); }
+
+@Override public void encode(ByteWriter writer) {
     int formatVersion =
         switch (getRulesVersion()) {
           case Rules.V1 -> 1;

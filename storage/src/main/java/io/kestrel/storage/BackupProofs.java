@@ -55,7 +55,7 @@ record BackupProofs(ProofFileReader reader, SigningContext signing) {
     return gaps;
   }
 
-  private Configuration followProofs(
+  Configuration followProofs(
       Configuration first, long endEpoch, Consumer<ConfigurationProof> visitor) {
     Configuration current = first;
     List<ConfigurationProof> page = readPage(current, endEpoch);

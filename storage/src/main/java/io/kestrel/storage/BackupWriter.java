@@ -1,5 +1,6 @@
 package io.kestrel.storage;
 
+import io.kestrel.storage.entries.SegmentScanner;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.core.sync.snapshot.SnapshotCertificate;
 import io.kestrel.protocol.VerificationException;
@@ -101,7 +102,7 @@ public final class BackupWriter {
     BackupWriteMarker.writeMarker(root);
     try (SegmentCopier copier =
         new SegmentCopier(
-            source.openEntries(), root.openSubdirectory(DirectoryStorage.ENTRIES_DIRECTORY))) {
+            SegmentScanner.createRangeScanner(source.openEntries()), root.openSubdirectory(DirectoryStorage.ENTRIES_DIRECTORY))) {
       var _ = source.verifyCheckpoint(networkId);
       copier.copyEntries(
           previous == null ? new MerkleFrontier() : previous.frontier(),

@@ -1,5 +1,10 @@
 package io.kestrel.storage;
 
+import java.util.function.LongConsumer;
+import io.kestrel.storage.entries.SegmentScanner;
+import io.kestrel.storage.entries.SegmentCopier;
+import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.replica.OfflineExecution;
 import io.kestrel.core.store.WriteAheadLog;
 import io.kestrel.core.sync.snapshot.Snapshot;
@@ -165,60 +170,43 @@ public final class RecoverySource {
     return scanEpochKeys(directory);
   }
 
-  private static Set<PublicKey> scanEpochKeys(Path directory) {
+  static Set<PublicKey> scanEpochKeys(Path directory) {
     return Files.isDirectory(directory.resolve(DirectoryStorage.EPOCH_KEYS_DIRECTORY))
         ? FileEpochKeyStore.scanPublicKeys(
             openSubdirectory(directory, DirectoryStorage.EPOCH_KEYS_DIRECTORY), Ed25519.INSTANCE)
         : Set.of();
   }
 
-  /**
-   * Visits the first {@code size} entries.
-   *
-   * @throws VerificationException if the stored entries end before the snapshot
-   */
-  public void scanEntries(long size, Consumer<byte[]> visitor) {
-    long storedSize = Math.min(size, snapshotHead.size());
-    long scannedCount =
-        FileStorage.scanEntries(
-            directory,
-            (position, entry) -> {
-              if (position < storedSize) {
-                visitor.accept(entry);
-              }
-            });
-    if (scannedCount < storedSize) {
-      throw new VerificationException(
-          "it stores entryCount=%d, expected the %d of its snapshot"
-              .formatted(scannedCount, snapshotHead.size()));
-    }
-    loggedEntries.subList(0, Math.toIntExact(size - storedSize)).forEach(visitor);
-  }
+  /** Returns the entries below the head: the stored ones, and then those of the log. */
+public SegmentScanner.RangeScanner openEntries() {
+SegmentScanner.RangeScanner stored = SegmentScanner.createRangeScanner(FileStorage.openEntries(directory));
+long storedSize = snapshotHead.size();
+return (range, visitor) -> {
+if (range.start() < storedSize) {
+stored.scanRange(new PositionRange(range.start(), Math.min(range.end(), storedSize)), visitor);
+}
+for (long position = Math.max(range.start(), storedSize); position < range.end(); position++) {
+visitor.visitEntry(position, loggedEntries.get(Math.toIntExact(position - storedSize)));
+}
+};
+}
 
-  /**
+/**
    * Writes the entries below {@code snapshot}, and then that, as a backup in the absent {@code
    * target}.
    */
-  public void copyPrefix(Snapshot snapshot, Path target) throws IOException {
-    FileSystemDirectory root = FileSystemDirectory.create(target);
-    StorageSettings settings = StorageSettings.DEFAULT;
-    try (SegmentStore entries =
-        new SegmentStore(
-            root.openSubdirectory(DirectoryStorage.ENTRIES_DIRECTORY),
-            settings.layout(),
-            settings.recentEntryBytes(),
-            new StorageThreads(_ -> Runnable::run, Runnable::run))) {
-      entries.reset(new MerkleFrontier());
-      scanEntries(snapshot.frontier().getSize(), entry -> entries.append(entry, 0, entry.length));
-      if (!entries.copyFrontier().getTreeHead().equals(snapshot.frontier().getTreeHead())) {
-        throw new IOException(directory + " has changed since its audit");
-      }
-    }
-    new FileSnapshotStore(root.openSubdirectory(DirectoryStorage.SNAPSHOTS_DIRECTORY))
+  public void copyPrefix(Snapshot snapshot, Path target, LongConsumer onProgress) throws IOException { FileSystemDirectory root = FileSystemDirectory.create(target);
+    try (SegmentCopier copier = new SegmentCopier(openEntries(), root.openSubdirectory(DirectoryStorage.ENTRIES_DIRECTORY))) {
+copier.copyEntries(new MerkleFrontier(), snapshot.frontier().getTreeHead(), onProgress);
+copier.publishFiles();
+} catch (DecodeException | VerificationException exception) {
+throw new IOException(directory + " has changed since its audit", exception);
+}
+new FileSnapshotStore(root.openSubdirectory(DirectoryStorage.SNAPSHOTS_DIRECTORY))
         .write(snapshot.sequence(), snapshot.toBytes());
   }
 
-  private static Directory openSubdirectory(Path directory, String subdirectory) {
+  static Directory openSubdirectory(Path directory, String subdirectory) {
     return new BadSectorDirectory(new FileSystemDirectory(directory.resolve(subdirectory)));
   }
 }

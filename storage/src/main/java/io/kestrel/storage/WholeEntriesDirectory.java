@@ -1,5 +1,8 @@
 package io.kestrel.storage;
 
+import io.kestrel.protocol.VerificationException;
+import io.kestrel.storage.entries.SealedSegmentReader;
+import io.kestrel.storage.entries.SegmentScanner;
 import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.ledger.Archive;
 import io.kestrel.ledger.ClusterState;
@@ -48,15 +51,16 @@ final class WholeEntriesDirectory implements Directory {
   @Override
   public List<String> listFiles(String suffix) {
     List<String> names = local.listFiles("");
-    // A replica drops its first file first.
-    boolean hasFirstFile =
-        !names.isEmpty() && names.getFirst().startsWith(FileNames.formatName(0, ""));
-    long droppedCount = hasFirstFile ? 0 : reloadHistory().getRetentionFloor() >>> SEGMENT_LEVEL;
-    String firstLocalName = FileNames.formatName(droppedCount << SEGMENT_LEVEL, "");
-    return Stream.concat(
-            LongStream.range(0, droppedCount).mapToObj(WholeEntriesDirectory::formatName),
-            names.stream().filter(name -> droppedCount == 0 || name.compareTo(firstLocalName) >= 0))
-        .filter(name -> name.endsWith(suffix))
+    // A replica drops its first file first, and keeps those that it cannot read from the archive.
+long floor = reloadHistory().getRetentionFloor();
+long firstDropped = SegmentLayout.DEFAULT.getSegmentStart(SegmentScanner.findMissingFile(local, floor));
+String startName = FileNames.formatName(firstDropped, "");
+String endName = FileNames.formatName(floor, "");
+return Stream.concat(
+LongStream.range(firstDropped >>> SEGMENT_LEVEL, floor >>> SEGMENT_LEVEL).mapToObj(WholeEntriesDirectory::formatName),
+names.stream().filter(name -> name.compareTo(startName) < 0 || name.compareTo(endName) >= 0))
+.sorted()
+.filter(name -> name.endsWith(suffix))
         .toList();
   }
 
@@ -86,12 +90,16 @@ final class WholeEntriesDirectory implements Directory {
                 : ObjectFile.openSegment(
                     stores.openStore(archive.location()), range, start >>> SEGMENT_LEVEL);
         if (file != null) {
-          // A store that is down would otherwise delay each segment.
+// The caller verifies it too, but cannot turn to another copy.
+if (archives.size() > 1) {
+SealedSegmentReader.open(file, SegmentLayout.DEFAULT, start >>> SEGMENT_LEVEL, /* expectedRoot= */ null).verifyBlocks();
+}
+// A store that is down would otherwise delay each segment.
           archives = Stream.concat(Stream.of(archive), archives.stream()).distinct().toList();
           return file;
         }
         problems.add(archive.location() + " lacks it");
-      } catch (ArchiveUnavailableException exception) {
+      } catch (ArchiveUnavailableException | VerificationException exception) {
         problems.add(String.valueOf(exception.getMessage()));
       }
     }

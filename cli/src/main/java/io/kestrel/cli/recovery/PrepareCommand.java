@@ -1,5 +1,7 @@
 package io.kestrel.cli.recovery;
 
+import io.kestrel.command.ProgressBar;
+import io.kestrel.storage.RecoveredRuns;
 import io.kestrel.client.Signer;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
@@ -128,7 +130,7 @@ final class PrepareCommand implements Callable<Integer> {
             .seedAddresses(),
         signer);
 
-    inspection.source().copyPrefix(kept, outputDirectory.resolve(LEDGER_DIRECTORY));
+    copyLedger(inspection, kept);
     Path proposalFile = outputDirectory.resolve(PROPOSAL_FILE);
     AtomicFiles.replaceFile(
         Files.writeString(
@@ -143,7 +145,15 @@ final class PrepareCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  private void claimOutputDirectory() throws IOException {
+  private void copyLedger(Inspection inspection, Snapshot kept) throws IOException {
+Path target = outputDirectory.resolve(LEDGER_DIRECTORY);
+try (ProgressBar progress = output.startProgressBar("copy")) {
+inspection.source().copyPrefix(kept, target, count -> progress.update(count, kept.frontier().getSize()));
+}
+RecoveredRuns.copyRuns(kept.ledgerState(), sources.getDirectories(), target);
+}
+
+private void claimOutputDirectory() throws IOException {
     Path marker = outputDirectory.resolve(INCOMPLETE_FILE);
     if (!Files.exists(marker)) {
       Backup.requireEmptyTarget(outputDirectory);

@@ -1,5 +1,6 @@
 package io.kestrel.cli.recovery;
 
+import io.kestrel.storage.RecoveredRuns;
 import io.kestrel.cli.server.ReplicaOption;
 import io.kestrel.client.Signer;
 import io.kestrel.command.CommandFailure;
@@ -173,8 +174,8 @@ public final class RecoverCommand {
                   count -> progress.update(count, prefix.size()))
               .writeCopy(configuration.dataDirectory(), /* requiresAllProofs= */ false);
     }
-    output.print(
-        prefix,
+    RecoveredRuns.copyRuns(first.ledgerState(), List.of(prepared.getDirectory()), configuration.dataDirectory());
+output.print( prefix,
         "Installed %d entries in %s. Now start the replica."
             .formatted(prefix.size(), configuration.dataDirectory()));
   }

@@ -1,5 +1,6 @@
 package io.kestrel.cli.recovery;
 
+import io.kestrel.storage.AgreedSnapshot;
 import io.kestrel.auditor.AuditOptions;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
@@ -30,7 +31,12 @@ final class SourceOptions {
           "A bank's receipt file. It proves a prefix, or is reported as lost. Repeatable.")
   private List<Path> receiptFiles = new ArrayList<>();
 
-  @Mixin private AuditOptions audit;
+  @Option(names = "--full-audit", description = "Replay from the genesis, even if the disks of f + 1 voters agree on a snapshot.")
+private boolean isFullAudit;
+
+@Mixin private AuditOptions audit;
+
+List<Path> getDirectories() { return directories; }
 
   void requireStoppedReplicas() throws IOException {
     for (Path directory : directories) {
@@ -56,6 +62,6 @@ final class SourceOptions {
       prover.addReceipt(file);
     }
     prover.addDirectories(directories);
-    return prover.provePrefix(audit, output);
+    return prover.provePrefix(isFullAudit ? null : AgreedSnapshot.findNewest(genesis, directories), audit, output);
   }
 }

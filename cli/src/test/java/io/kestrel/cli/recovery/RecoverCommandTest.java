@@ -1,5 +1,6 @@
 package io.kestrel.cli.recovery;
 
+import io.kestrel.core.store.PositionRange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -251,7 +252,7 @@ class RecoverCommandTest {
     Genesis genesis = GenesisFile.read(old.getGenesisFile());
     List<byte[]> entries = new ArrayList<>();
     new RecoverySource(old.getFile("late/lagos-1"), genesis, List.of(), Set.of())
-        .scanEntries(lostPosition + 1, entries::add);
+        .openEntries().scanRange(new PositionRange(0, lostPosition + 1), (_, entry) -> entries.add(entry));
     // The entry ends with its bank's signature.
     entries.getLast()[entries.getLast().length - 20] ^= 1;
     try (FileStorage files = FileStorage.open(directory, Runnable::run, _ -> {})) {

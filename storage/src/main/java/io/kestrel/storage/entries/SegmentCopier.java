@@ -31,16 +31,16 @@ public final class SegmentCopier implements AutoCloseable {
   private static final SegmentLayout LAYOUT = SegmentLayout.DEFAULT;
   private static final String TEMPORARY_SUFFIX = ".incomplete";
 
-  private final Directory source;
+  private final SegmentScanner.RangeScanner source;
   private final Directory target;
-  private final NavigableMap<Long, SegmentFile> sourceFiles;
+  
   private final List<PositionRange> ranges = new ArrayList<>();
   private long firstPosition;
 
-  public SegmentCopier(Directory source, Directory target) {
+  public SegmentCopier(SegmentScanner.RangeScanner source, Directory target) {
     this.source = source;
     this.target = target;
-    sourceFiles = SegmentScanner.listFiles(source);
+    
     deleteTemporaryFiles();
   }
 
@@ -53,29 +53,13 @@ public final class SegmentCopier implements AutoCloseable {
    */
   public void copyEntries(MerkleFrontier existing, TreeHead expected, LongConsumer onProgress) {
     firstPosition = LAYOUT.getSegmentStart(existing.getSize());
-    for (long start = firstPosition; start < expected.size(); start = LAYOUT.getSegmentEnd(start)) {
-      ranges.add(new PositionRange(start, Math.min(expected.size(), LAYOUT.getSegmentEnd(start))));
-    }
-    MerkleFrontier frontier = MerkleFrontier.load(existing, firstPosition);
-    // One further thread covers the waits for the disk.
-    try (ExecutorService threads =
-        Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors() + 1)) {
-      Deque<CompletableFuture<MerkleFrontier>> copies = new ArrayDeque<>();
-      ranges.forEach(
-          range ->
-              copies.add(
-                  CompletableFuture.supplyAsync(() -> copySegment(range, existing), threads)));
-      try {
-        while (!copies.isEmpty()) {
-          frontier.appendSubtree(copies.remove().join());
-          onProgress.accept(frontier.getSize());
-        }
-      } catch (CompletionException exception) {
-        copies.forEach(copy -> copy.cancel(false));
-        throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
-      }
-    }
-    if (!frontier.getTreeHead().equals(expected)) {
+    ranges.addAll(SegmentTasks.splitRange(new PositionRange(firstPosition, expected.size())));
+MerkleFrontier frontier = MerkleFrontier.load(existing, firstPosition);
+SegmentTasks.runTasks(ranges, range -> copySegment(range, existing), subtree -> {
+frontier.appendSubtree(subtree);
+onProgress.accept(frontier.getSize());
+});
+if (!frontier.getTreeHead().equals(expected)) {
       throw new VerificationException(
           "the entries have %s, expected the snapshot's %s"
               .formatted(frontier.getTreeHead(), expected));
@@ -123,11 +107,7 @@ public final class SegmentCopier implements AutoCloseable {
               range.start() >>> LAYOUT.segmentLevel(),
               (frame, offset) -> writeFrame(file, frame, offset));
       List<byte[]> entries = new ArrayList<>();
-      long end =
-          SegmentScanner.scanFiles(
-              source,
-              sourceFiles,
-              range,
+      source.scanRange(range,
               (position, entry) -> {
                 entries.add(entry);
                 if (position + 1 == existing.getSize()) {
@@ -138,11 +118,6 @@ public final class SegmentCopier implements AutoCloseable {
                   entries.clear();
                 }
               });
-      if (end != range.end()) {
-        throw new VerificationException(
-            "the entries from position=%d to position=%d are missing or damaged"
-                .formatted(end, range.end()));
-      }
       if (isWholeSegment(range)) {
         var _ = writer.finishSegment();
       }

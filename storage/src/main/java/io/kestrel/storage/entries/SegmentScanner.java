@@ -1,5 +1,6 @@
 package io.kestrel.storage.entries;
 
+import io.kestrel.protocol.VerificationException;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.DecodeException;
@@ -45,7 +46,12 @@ public final class SegmentScanner {
     }
   }
 
-  /** Exceeds a block of the largest entries. */
+  /** Visits every entry of a range, or throws. Thread-safe. */
+public interface RangeScanner {
+void scanRange(PositionRange range, EntryVisitor visitor);
+}
+
+/** Exceeds a block of the largest entries. */
   private static final int MAX_TORN_BYTES = 16 << 20;
 
   private static final long WRITE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -91,7 +97,7 @@ public final class SegmentScanner {
   }
 
   /** Returns the files by their start. That is also the end of a partial one. */
-  static NavigableMap<Long, SegmentFile> listFiles(Directory directory) {
+  private static NavigableMap<Long, SegmentFile> listFiles(Directory directory) {
     // Partial files are listed first, so that a file that is being sealed appears at least once.
     NavigableMap<Long, SegmentFile> files = new TreeMap<>();
     for (long start : FileNames.listNumbers(directory, SegmentFile.PARTIAL_SUFFIX)) {
@@ -101,7 +107,18 @@ public final class SegmentScanner {
     return files;
   }
 
-  static long scanFiles(
+  /** Lists the files once, for many scans. */
+public static RangeScanner createRangeScanner(Directory directory) {
+NavigableMap<Long, SegmentFile> files = listFiles(directory);
+return (range, visitor) -> {
+long end = scanFiles(directory, files, range, visitor);
+if (end != range.end()) {
+throw new VerificationException("the entries from position=%d to position=%d are missing or damaged".formatted(end, range.end()));
+}
+};
+}
+
+private static long scanFiles(
       Directory directory,
       NavigableMap<Long, SegmentFile> files,
       PositionRange range,

@@ -251,18 +251,12 @@ public final class FileIdStore implements IdStore, AutoCloseable {
   public void writePartition(RunManifest manifest, int partition, byte[] bytes) {
     RunManifest.Header header = manifest.getHeader();
     RunFileLayout fileLayout = new RunFileLayout(header);
-    int filterBytes = header.getFilterBytes(partition);
-    byte[] blocks = Arrays.copyOfRange(bytes, filterBytes, bytes.length);
-    try (DiskFile file =
-        directory.openForWriting(fileLayout.formatName(RunFileLayout.FETCHED_SUFFIX))) {
-      file.write(
-          fileLayout.filtersOffset() + header.getFilterOffset(partition), bytes, filterBytes);
-      file.write(fileLayout.getDirectoryOffset(partition), blocks, blocks.length);
-      file.startWriteback();
-    }
-  }
+    try (DiskFile file = directory.openForWriting(fileLayout.formatName(RunFileLayout.FETCHED_SUFFIX))) {
+RunWriter.writeEncodedPartition(file, header, partition, bytes);
+}
+}
 
-  @Override
+@Override
   public void addFetchedRun(RunManifest manifest) {
     addWrittenRun(manifest, RunFileLayout.FETCHED_SUFFIX, RunFileLayout.LOCAL_SUFFIX);
   }

@@ -1,5 +1,6 @@
 package io.kestrel.storage.index;
 
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.IdRows;
 import io.kestrel.core.store.RunFilter;
 import io.kestrel.core.store.RunManifest;
@@ -24,8 +25,10 @@ record RunFileLayout(RunManifest.Header header, long filtersOffset) {
   }
 
   String formatName(String suffix) {
-    return FileNames.formatName(header.range().start(), "-")
-        + FileNames.formatName(header.range().end(), suffix);
+    return formatName(header.range(), suffix); }
+
+static String formatName(PositionRange range, String suffix) {
+return FileNames.formatName(range.start(), "-") + FileNames.formatName(range.end(), suffix);
   }
 
   long getFiltersBytes() {

@@ -13,33 +13,33 @@ import java.util.List;
  * filter, its directory and its rows. Thread-safe; methods with a store block, and verify what they
  * read.
  */
-record RunObjects(ArchivedRange range, RunManifest manifest) {
+public record RunObjects(ArchivedRange range, RunManifest manifest) {
   /** About 7 MB. */
   private static final int GROUP_PARTITION_COUNT = 16;
 
-  static RunManifest readManifest(ArchiveStore store, ArchivedRange range, IdRun run) {
+  public static RunManifest readManifest(ArchiveStore store, ArchivedRange range, IdRun run) {
     return RunManifest.decodeVerified(
         run, store.readObject(range, formatManifestKey(run), 0, RunManifest.MAX_SIZE_BYTES));
   }
 
-  static String formatManifestKey(IdRun run) {
+  public static String formatManifestKey(IdRun run) {
     return "run-" + run.start();
   }
 
-  String formatGroupKey(int group) {
+  public String formatGroupKey(int group) {
     return formatManifestKey(manifest.getRun()) + "-" + group;
   }
 
-  int getGroupCount() {
+  public int getGroupCount() {
     return Math.ceilDiv(manifest.getHeader().getPartitionCount(), GROUP_PARTITION_COUNT);
   }
 
   /** Returns the first partition of {@code group}, which may be the count of groups. */
-  int getFirstPartition(int group) {
+  public int getFirstPartition(int group) {
     return Math.min(group * GROUP_PARTITION_COUNT, manifest.getHeader().getPartitionCount());
   }
 
-  byte[] readPartition(ArchiveStore store, int partition) {
+  public byte[] readPartition(ArchiveStore store, int partition) {
     byte[] bytes =
         readBytes(store, partition, 0, manifest.getHeader().getPartitionBytes(partition));
     manifest.verifyPartition(partition, bytes);
