@@ -38,9 +38,11 @@ public final class AuditOptions {
     List<Configuration> checkResult(AuditReport report, Ledger ledger, List<Configuration> proved);
   }
 
-  public List<TreeHead> getCheckpoints() { return checkpoints; }
+  public List<TreeHead> getCheckpoints() {
+    return checkpoints;
+  }
 
-/** Audits {@code source}, or throws {@link AuditFailure}. */
+  /** Audits {@code source}, or throws {@link AuditFailure}. */
   AuditReport auditLedger(
       LedgerSource source,
       @Nullable Path stateDirectory,

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNullElse;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.ProgressBar;
 import io.kestrel.core.store.PositionRange;
-import io.kestrel.ledger.Bank;
 import io.kestrel.ledger.EntryReplayer;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.VerificationException;
@@ -14,7 +13,6 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Ed25519;
-import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.EntryKind;
@@ -162,9 +160,7 @@ final class LedgerAuditor implements AutoCloseable {
     } catch (DecodeException | VerificationException exception) {
       throw createFailure(String.valueOf(exception.getMessage()));
     }
-    if (isNew
-        && entry instanceof TransferEntry transfer
-        && RecordedRequest.isSigned(transfer)) {
+    if (isNew && entry instanceof TransferEntry transfer && RecordedRequest.isSigned(transfer)) {
       addToRequest(transfer.request(), bytes);
     }
     entryCounts[entry.getKind().ordinal()] += isNew ? 1 : 0;
@@ -239,7 +235,7 @@ final class LedgerAuditor implements AutoCloseable {
   private void addToRequest(@Nullable RequestSignature signature, byte[] entry) {
     if (signature != null) {
       chunkRequests.add(RecordedRequest.createEmpty(size, signature, getLedger()));
-requestCount++;
+      requestCount++;
     }
     chunkRequests.getLast().entries().add(entry);
   }

@@ -119,6 +119,7 @@ class LedgerAuditorTest {
   }
 
   private void assertFinding(long position, String reason) throws IOException {
+    SuffixAudits.assertFinding(sample, position);
     Finding finding = requireNonNull(findFirstBad(List.of()));
     assertThat(finding.reason()).contains(reason);
     assertThat(finding.position()).isEqualTo(position);

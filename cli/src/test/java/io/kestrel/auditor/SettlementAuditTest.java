@@ -157,6 +157,7 @@ class SettlementAuditTest {
   }
 
   private void assertFinding(long position, String reason) {
+    SuffixAudits.assertFinding(sample, position);
     assertThatThrownBy(this::auditLedger)
         .isInstanceOfSatisfying(
             AuditFailure.class,
@@ -170,7 +171,10 @@ class SettlementAuditTest {
     try (AuditDirectory files = AuditDirectory.createTemporary(directory);
         LedgerAuditor auditor = new LedgerAuditor(sample.genesis, List.of(), files, directory)) {
       sample.entries.forEach(auditor::addEntry);
-      return auditor.finish();
+      AuditReport report = auditor.finish();
+      SuffixAudits.auditSuffix(sample, 0);
+      SuffixAudits.auditSuffix(sample, sample.entries.size() - 1);
+      return report;
     }
   }
 

@@ -88,25 +88,31 @@ class EpochCatchUpBenchmark {
     Files.write(directory.resolve("payment.receipt"), file.toBytes());
     Files.write(directory.resolve("genesis.bin"), network.getGenesis().toBytes());
     SigningContext signing = network.getSigningContext();
-    for (String step : List.of("first", "second")) {
+    for (String step : List.of("pinned", "first", "second")) {
+      boolean isPinned = step.equals("pinned");
       long startNanos = System.nanoTime();
       file.verify(
           signing,
           network.getGenesis(),
           new MembershipArchive(
-              directory.resolve("membership"),
+              directory.resolve(isPinned ? "pinned-membership" : "membership"),
               signing,
-              (trusted, lastEpoch) -> bank.getConfigurationProofs(trusted, lastEpoch).join()));
+              (trusted, lastEpoch) -> bank.getConfigurationProofs(trusted, lastEpoch).join(),
+              new PinList(isPinned ? List.of(getPin(network)) : List.of())));
       System.out.printf(
           "receiptBytes=%d verification=%s seconds=%.3f%n",
           file.toBytes().length, step, (System.nanoTime() - startNanos) / 1e9);
     }
   }
 
+  private static Configuration getPin(ScriptedNetwork network) {
+    return getKeys(network.getCluster(0), Math.max(0, EPOCH_COUNT - PIN_AGE_EPOCHS))
+        .configuration();
+  }
+
   private static void measurePinnedStarts(ScriptedNetwork network, Path directory)
       throws IOException {
-    Configuration pinned =
-        getKeys(network.getCluster(0), Math.max(0, EPOCH_COUNT - PIN_AGE_EPOCHS)).configuration();
+    Configuration pinned = getPin(network);
     Files.writeString(
         directory.resolve(PinList.FILE_NAME),
         new PinList(List.of(pinned)).formatFile(network.getGenesis()));

@@ -7,12 +7,14 @@ import io.kestrel.client.state.MembershipArchive;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.genesis.PinList;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.receipt.ReceiptFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -37,6 +39,33 @@ class ReceiptExportTest extends ScriptedTestBase {
         assertThat(file.receipt().range().entries()).containsExactly(receipt.getEntryBytes());
       }
     }
+  }
+
+  @Test
+  void followsOnlyTheEpochsAfterAPin() {
+    BankClient bank = openActiveBank();
+    ReceiptFile older = await(bank.exportCompactReceipt(advanceEpochs(bank, 10)));
+    ReceiptFile newer = await(bank.exportCompactReceipt(advanceEpochs(bank, 10)));
+    Configuration pinned =
+        await(bank.getConfigurationProofs(network.getGenesis().getConfigurations().get(0), 15))
+            .get(14)
+            .nextConfiguration();
+    List<Long> firstEpochs = new ArrayList<>();
+    MembershipArchive archive =
+        new MembershipArchive(
+            directory,
+            network.getSigningContext(),
+            (trusted, lastEpoch) -> {
+              firstEpochs.add(trusted.epoch());
+              return createSource(bank).fetchProofs(trusted, lastEpoch);
+            },
+            new PinList(List.of(pinned)));
+
+    for (ReceiptFile file : List.of(newer, older, newer)) {
+      file.verify(network.getSigningContext(), network.getGenesis(), archive);
+    }
+
+    assertThat(firstEpochs).containsExactly(15L, 0L);
   }
 
   @Test

@@ -82,19 +82,24 @@ public final class EntryReplayer {
   }
 
   /**
- * Continues from a trusted state after a cut of the network of {@code genesis}.
- *
- * @param timestampByClusterId the time of each chain's last executed batch
- */
-public static EntryReplayer startFromState(Genesis genesis, SignatureScheme scheme, LedgerSnapshot state, long networkTimeMillis, Map<Integer, Long> timestampByClusterId) {
-EntryReplayer replayer = new EntryReplayer(List.of(genesis), scheme);
-replayer.ledger.restore(state);
-replayer.networkTimeMillis = networkTimeMillis;
-replayer.timestampByClusterId.putAll(timestampByClusterId);
-return replayer;
-}
+   * Continues from a trusted state after a cut of the network of {@code genesis}.
+   *
+   * @param timestampByClusterId the time of each chain's last executed batch
+   */
+  public static EntryReplayer startFromState(
+      Genesis genesis,
+      SignatureScheme scheme,
+      LedgerSnapshot state,
+      long networkTimeMillis,
+      Map<Integer, Long> timestampByClusterId) {
+    EntryReplayer replayer = new EntryReplayer(List.of(genesis), scheme);
+    replayer.ledger.restore(state);
+    replayer.networkTimeMillis = networkTimeMillis;
+    replayer.timestampByClusterId.putAll(timestampByClusterId);
+    return replayer;
+  }
 
-private void restoreState(ByteReader reader) {
+  private void restoreState(ByteReader reader) {
     ledger.restore(LedgerSnapshot.decode(reader));
     ledger.restoreReplayContext(reader);
     networkTimeMillis = reader.readLong();

@@ -70,9 +70,12 @@ public final class LedgerSnapshot implements Encodable {
     return Hash.compute(Domain.RECOVERED_STATE, toBytes());
   }
 
-  public CertifiedRuns getCertifiedRuns() { return governance.getCertifiedRuns(); }
+  public CertifiedRuns getCertifiedRuns() {
+    return governance.getCertifiedRuns();
+  }
 
-@Override public void encode(ByteWriter writer) {
+  @Override
+  public void encode(ByteWriter writer) {
     int formatVersion =
         switch (getRulesVersion()) {
           case Rules.V1 -> 1;

@@ -1,6 +1,5 @@
 package io.kestrel.storage;
 
-import io.kestrel.storage.entries.SegmentScanner;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.core.sync.snapshot.SnapshotCertificate;
 import io.kestrel.protocol.VerificationException;
@@ -12,6 +11,7 @@ import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.FileSystemDirectory;
 import io.kestrel.storage.entries.SegmentCopier;
 import io.kestrel.storage.entries.SegmentLayout;
+import io.kestrel.storage.entries.SegmentScanner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -102,7 +102,8 @@ public final class BackupWriter {
     BackupWriteMarker.writeMarker(root);
     try (SegmentCopier copier =
         new SegmentCopier(
-            SegmentScanner.createRangeScanner(source.openEntries()), root.openSubdirectory(DirectoryStorage.ENTRIES_DIRECTORY))) {
+            SegmentScanner.createRangeScanner(source.openEntries()),
+            root.openSubdirectory(DirectoryStorage.ENTRIES_DIRECTORY))) {
       var _ = source.verifyCheckpoint(networkId);
       copier.copyEntries(
           previous == null ? new MerkleFrontier() : previous.frontier(),

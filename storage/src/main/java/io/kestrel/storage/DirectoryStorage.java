@@ -18,6 +18,7 @@ import java.util.random.RandomGenerator;
 /** The stores of one data directory, on a real or a simulated disk. */
 public final class DirectoryStorage implements AutoCloseable {
   public static final String ID_INDEX_DIRECTORY = "id-runs";
+  static final String BALANCE_INDEX_DIRECTORY = "balance-index";
   static final String LOG_DIRECTORY = "log";
   static final String EPOCH_KEYS_DIRECTORY = "epoch-keys";
   static final String ENTRIES_DIRECTORY = "entries";
@@ -60,7 +61,7 @@ public final class DirectoryStorage implements AutoCloseable {
             entries,
             threads,
             random.nextLong());
-    balanceIndex = new FileBalanceIndex(root.openSubdirectory("balance-index"), entries);
+    balanceIndex = new FileBalanceIndex(root.openSubdirectory(BALANCE_INDEX_DIRECTORY), entries);
     proofs = new FileProofStore(root.openSubdirectory(PROOFS_DIRECTORY));
     storage =
         new ReplicaStorage(

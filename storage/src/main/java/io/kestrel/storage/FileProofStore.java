@@ -142,16 +142,19 @@ final class FileProofStore implements ConfigurationProofStore, AutoCloseable {
 
   @Override
   public List<Certified<AdditionStatement>> readAdditionProofs() {
-    synchronized (additionLock) { return readAdditionProofs(directory); }
-}
+    synchronized (additionLock) {
+      return readAdditionProofs(directory);
+    }
+  }
 
-static List<Certified<AdditionStatement>> readAdditionProofs(Directory directory) {
-List<Certified<AdditionStatement>> proofs = new ArrayList<>();
-byte[] content = directory.readFile(ADDITION_FILE_NAME);
-if (content != null) {
-RecordFile.visitRecords(content, reader -> proofs.add(Certified.decode(reader, AdditionStatement::decode)));
-}
-return proofs;
+  static List<Certified<AdditionStatement>> readAdditionProofs(Directory directory) {
+    List<Certified<AdditionStatement>> proofs = new ArrayList<>();
+    byte[] content = directory.readFile(ADDITION_FILE_NAME);
+    if (content != null) {
+      RecordFile.visitRecords(
+          content, reader -> proofs.add(Certified.decode(reader, AdditionStatement::decode)));
+    }
+    return proofs;
   }
 
   @Override

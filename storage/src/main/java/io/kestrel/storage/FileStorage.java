@@ -30,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** A data directory of the real file system, locked against other processes, with its writers. */
 public final class FileStorage implements AutoCloseable {
@@ -155,7 +156,12 @@ public final class FileStorage implements AutoCloseable {
 
   /** Replaces the ID index of one closed data directory with that of another, by hard links. */
   public static void linkIdIndex(Path source, Path target) {
-    linkFiles(source, target, DirectoryStorage.ID_INDEX_DIRECTORY, ".run");
+    linkFiles(source, target, DirectoryStorage.ID_INDEX_DIRECTORY, ".run", ".filters");
+  }
+
+  /** Replaces the balance index of one closed data directory with a copy of another's. */
+  public static void copyBalanceIndex(Path source, Path target) {
+    linkFiles(source, target, DirectoryStorage.BALANCE_INDEX_DIRECTORY);
   }
 
   public ReplicaStorage getStorage() {
@@ -228,9 +234,11 @@ public final class FileStorage implements AutoCloseable {
     }
   }
 
-  /** Links the files that end in {@code immutableSuffix} within a file system; copies the rest. */
+  /**
+   * Links the files that end in {@code immutableSuffixes} within a file system; copies the rest.
+   */
   private static void linkFiles(
-      Path source, Path target, String subdirectory, String immutableSuffix) {
+      Path source, Path target, String subdirectory, String... immutableSuffixes) {
     FileSystemDirectory from = new FileSystemDirectory(source.resolve(subdirectory));
     FileSystemDirectory to = FileSystemDirectory.create(target.resolve(subdirectory));
     to.listFiles("").forEach(to::delete);
@@ -246,7 +254,7 @@ public final class FileStorage implements AutoCloseable {
           "link or copy",
           sourceFile,
           () ->
-              isSameFileStore && name.endsWith(immutableSuffix)
+              isSameFileStore && Stream.of(immutableSuffixes).anyMatch(name::endsWith)
                   ? Files.createLink(targetFile, sourceFile)
                   : Files.copy(sourceFile, targetFile));
     }

@@ -1,16 +1,13 @@
 package io.kestrel.storage;
 
-import java.util.function.LongConsumer;
-import io.kestrel.storage.entries.SegmentScanner;
-import io.kestrel.storage.entries.SegmentCopier;
-import io.kestrel.protocol.codec.DecodeException;
-import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.replica.OfflineExecution;
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.WriteAheadLog;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.core.sync.snapshot.SnapshotCertificate;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.Vote;
+import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.file.InvalidFileException;
@@ -21,8 +18,8 @@ import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.storage.disk.BadSectorDirectory;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.FileSystemDirectory;
-import io.kestrel.storage.disk.StorageThreads;
-import io.kestrel.storage.entries.SegmentStore;
+import io.kestrel.storage.entries.SegmentCopier;
+import io.kestrel.storage.entries.SegmentScanner;
 import io.kestrel.storage.log.LogRecovery;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,6 +29,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -178,31 +176,39 @@ public final class RecoverySource {
   }
 
   /** Returns the entries below the head: the stored ones, and then those of the log. */
-public SegmentScanner.RangeScanner openEntries() {
-SegmentScanner.RangeScanner stored = SegmentScanner.createRangeScanner(FileStorage.openEntries(directory));
-long storedSize = snapshotHead.size();
-return (range, visitor) -> {
-if (range.start() < storedSize) {
-stored.scanRange(new PositionRange(range.start(), Math.min(range.end(), storedSize)), visitor);
-}
-for (long position = Math.max(range.start(), storedSize); position < range.end(); position++) {
-visitor.visitEntry(position, loggedEntries.get(Math.toIntExact(position - storedSize)));
-}
-};
-}
+  public SegmentScanner.RangeScanner openEntries() {
+    SegmentScanner.RangeScanner stored =
+        SegmentScanner.createRangeScanner(FileStorage.openEntries(directory));
+    long storedSize = snapshotHead.size();
+    return (range, visitor) -> {
+      if (range.start() < storedSize) {
+        stored.scanRange(
+            new PositionRange(range.start(), Math.min(range.end(), storedSize)), visitor);
+      }
+      for (long position = Math.max(range.start(), storedSize);
+          position < range.end();
+          position++) {
+        visitor.visitEntry(position, loggedEntries.get(Math.toIntExact(position - storedSize)));
+      }
+    };
+  }
 
-/**
+  /**
    * Writes the entries below {@code snapshot}, and then that, as a backup in the absent {@code
    * target}.
    */
-  public void copyPrefix(Snapshot snapshot, Path target, LongConsumer onProgress) throws IOException { FileSystemDirectory root = FileSystemDirectory.create(target);
-    try (SegmentCopier copier = new SegmentCopier(openEntries(), root.openSubdirectory(DirectoryStorage.ENTRIES_DIRECTORY))) {
-copier.copyEntries(new MerkleFrontier(), snapshot.frontier().getTreeHead(), onProgress);
-copier.publishFiles();
-} catch (DecodeException | VerificationException exception) {
-throw new IOException(directory + " has changed since its audit", exception);
-}
-new FileSnapshotStore(root.openSubdirectory(DirectoryStorage.SNAPSHOTS_DIRECTORY))
+  public void copyPrefix(Snapshot snapshot, Path target, LongConsumer onProgress)
+      throws IOException {
+    FileSystemDirectory root = FileSystemDirectory.create(target);
+    try (SegmentCopier copier =
+        new SegmentCopier(
+            openEntries(), root.openSubdirectory(DirectoryStorage.ENTRIES_DIRECTORY))) {
+      copier.copyEntries(new MerkleFrontier(), snapshot.frontier().getTreeHead(), onProgress);
+      copier.publishFiles();
+    } catch (DecodeException | VerificationException exception) {
+      throw new IOException(directory + " has changed since its audit", exception);
+    }
+    new FileSnapshotStore(root.openSubdirectory(DirectoryStorage.SNAPSHOTS_DIRECTORY))
         .write(snapshot.sequence(), snapshot.toBytes());
   }
 

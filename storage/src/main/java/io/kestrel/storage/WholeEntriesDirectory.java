@@ -1,12 +1,10 @@
 package io.kestrel.storage;
 
-import io.kestrel.protocol.VerificationException;
-import io.kestrel.storage.entries.SealedSegmentReader;
-import io.kestrel.storage.entries.SegmentScanner;
 import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.ledger.Archive;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.RegionHistory;
+import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.storage.archive.ObjectFile;
 import io.kestrel.storage.archive.ObjectStores;
@@ -14,7 +12,9 @@ import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
 import io.kestrel.storage.disk.FileNames;
 import io.kestrel.storage.disk.FileSystemDirectory;
+import io.kestrel.storage.entries.SealedSegmentReader;
 import io.kestrel.storage.entries.SegmentLayout;
+import io.kestrel.storage.entries.SegmentScanner;
 import java.nio.file.Path;
 import java.nio.file.ReadOnlyFileSystemException;
 import java.util.ArrayList;
@@ -52,15 +52,18 @@ final class WholeEntriesDirectory implements Directory {
   public List<String> listFiles(String suffix) {
     List<String> names = local.listFiles("");
     // A replica drops its first file first, and keeps those that it cannot read from the archive.
-long floor = reloadHistory().getRetentionFloor();
-long firstDropped = SegmentLayout.DEFAULT.getSegmentStart(SegmentScanner.findMissingFile(local, floor));
-String startName = FileNames.formatName(firstDropped, "");
-String endName = FileNames.formatName(floor, "");
-return Stream.concat(
-LongStream.range(firstDropped >>> SEGMENT_LEVEL, floor >>> SEGMENT_LEVEL).mapToObj(WholeEntriesDirectory::formatName),
-names.stream().filter(name -> name.compareTo(startName) < 0 || name.compareTo(endName) >= 0))
-.sorted()
-.filter(name -> name.endsWith(suffix))
+    long floor = SegmentLayout.DEFAULT.getSegmentStart(reloadHistory().getRetentionFloor());
+    long firstDropped =
+        SegmentLayout.DEFAULT.getSegmentStart(SegmentScanner.findMissingFile(local, floor));
+    String startName = FileNames.formatName(firstDropped, "");
+    String endName = FileNames.formatName(floor, "");
+    return Stream.concat(
+            LongStream.range(firstDropped >>> SEGMENT_LEVEL, floor >>> SEGMENT_LEVEL)
+                .mapToObj(WholeEntriesDirectory::formatName),
+            names.stream()
+                .filter(name -> name.compareTo(startName) < 0 || name.compareTo(endName) >= 0))
+        .sorted()
+        .filter(name -> name.endsWith(suffix))
         .toList();
   }
 
@@ -90,11 +93,13 @@ names.stream().filter(name -> name.compareTo(startName) < 0 || name.compareTo(en
                 : ObjectFile.openSegment(
                     stores.openStore(archive.location()), range, start >>> SEGMENT_LEVEL);
         if (file != null) {
-// The caller verifies it too, but cannot turn to another copy.
-if (archives.size() > 1) {
-SealedSegmentReader.open(file, SegmentLayout.DEFAULT, start >>> SEGMENT_LEVEL, /* expectedRoot= */ null).verifyBlocks();
-}
-// A store that is down would otherwise delay each segment.
+          // The caller verifies it too, but cannot turn to another copy.
+          if (archives.size() > 1) {
+            SealedSegmentReader.open(
+                    file, SegmentLayout.DEFAULT, start >>> SEGMENT_LEVEL, /* expectedRoot= */ null)
+                .verifyBlocks();
+          }
+          // A store that is down would otherwise delay each segment.
           archives = Stream.concat(Stream.of(archive), archives.stream()).distinct().toList();
           return file;
         }

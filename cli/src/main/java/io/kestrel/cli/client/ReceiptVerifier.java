@@ -20,6 +20,7 @@ import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.genesis.PinList;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.Issuer;
@@ -42,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReceiptVerifier implements AutoCloseable {
   private final Genesis genesis;
+  private final PinList pins;
   private final SigningContext signing;
   private final @Nullable ClientProfile profile;
   private final @Nullable Path membershipDirectory;
@@ -50,10 +52,12 @@ final class ReceiptVerifier implements AutoCloseable {
 
   ReceiptVerifier(
       Genesis genesis,
+      PinList pins,
       @Nullable ClientProfile profile,
       @Nullable Path membershipDirectory,
       TimeoutOption timeout) {
     this.genesis = genesis;
+    this.pins = pins;
     this.signing = new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId());
     this.profile = profile;
     this.membershipDirectory = membershipDirectory;
@@ -115,7 +119,11 @@ final class ReceiptVerifier implements AutoCloseable {
   private Issuer verifyEarlierFile(ReceiptFile file) {
     try (ReceiptVerifier verifier =
         new ReceiptVerifier(
-            file.selectGenesisOffline(genesis), null, membershipDirectory, timeout)) {
+            file.selectGenesisOffline(genesis),
+            new PinList(List.of()),
+            null,
+            membershipDirectory,
+            timeout)) {
       return verifier.verifyFile(file);
     }
   }
@@ -124,8 +132,9 @@ final class ReceiptVerifier implements AutoCloseable {
       Configuration first, long epoch, List<ConfigurationProof> proofs) {
     Path directory = membershipDirectory;
     if (directory == null) {
-      if (!proofs.isEmpty() || epoch <= first.epoch()) {
-        return ConfigurationProof.verifyChainSuffix(signing, first, proofs);
+      Configuration start = pins.selectStart(first, epoch);
+      if (!proofs.isEmpty() || epoch <= start.epoch()) {
+        return ConfigurationProof.verifyChainSuffix(signing, start, proofs);
       }
       directory = Path.of(requireProfile(first).stateFile() + ".membership");
     }

@@ -14,6 +14,7 @@ import io.kestrel.command.view.TransferView;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.genesis.PinList;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.Issuer;
 import io.kestrel.protocol.receipt.Receipt;
@@ -80,8 +81,8 @@ final class ReceiptVerifyCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ClientProfile profile =
         genesisFile == null || profileOptions.hasProfile() ? profileOptions.readProfile() : null;
-    Genesis genesis =
-        GenesisFile.read(genesisFile != null ? genesisFile : requireNonNull(profile).genesisFile());
+    Path trustedFile = genesisFile != null ? genesisFile : requireNonNull(profile).genesisFile();
+    Genesis genesis = GenesisFile.read(trustedFile);
     // KESTREL_PROFILE may name a profile of another network than --genesis.
     if (genesisFile != null
         && profile != null
@@ -90,7 +91,12 @@ final class ReceiptVerifyCommand implements Callable<Integer> {
     }
     Result result;
     try (ReceiptVerifier verifier =
-        new ReceiptVerifier(genesis, profile, membershipDirectory, timeout)) {
+        new ReceiptVerifier(
+            genesis,
+            PinList.readBeside(trustedFile, genesis),
+            profile,
+            membershipDirectory,
+            timeout)) {
       result =
           ProofFiles.verifyFile(
               file,

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the surviving sources hold.
  *
- * @param source the source with the most entries, which are audited from {@code firstReplayedPosition} on
+ * @param source the source with the most entries, which are audited from {@code
+ *     firstReplayedPosition} on
  * @param longest the ledger after those entries
  * @param proved the longest prefix for which f + 1 voters of one region vouch, or null
  */
@@ -22,7 +23,8 @@ record Inspection(
     List<SourceRow> sources,
     RecoverySource source,
     Snapshot longest,
-    @Nullable Snapshot proved, long firstReplayedPosition,
+    @Nullable Snapshot proved,
+    long firstReplayedPosition,
     List<ReceiptRow> receipts,
     List<String> damagedLogs) {
   /** {@code voter} is null for a backup, and for a disk without a current voter's epoch key. */
@@ -43,7 +45,8 @@ record Inspection(
       Hash root,
       String lastEntryTime,
       long provedSize,
-      long firstReplayedPosition, long survivingSize,
+      long firstReplayedPosition,
+      long survivingSize,
       List<String> regionsWithoutDisk,
       List<Path> lostReceipts,
       List<String> damagedLogs) {
@@ -58,8 +61,12 @@ record Inspection(
                   row.size()));
       StringBuilder text = new StringBuilder(table.toString().stripTrailing());
       text.append("\n\nProved: the first %d entries.".formatted(provedSize));
-      if (firstReplayedPosition > 0) { text.append("\nReplayed from position %d, on whose state f + 1 voters agree.".formatted(firstReplayedPosition)); }
-if (survivingSize > provedSize) {
+      if (firstReplayedPosition > 0) {
+        text.append(
+            "\nReplayed from position %d, on whose state f + 1 voters agree."
+                .formatted(firstReplayedPosition));
+      }
+      if (survivingSize > provedSize) {
         text.append(
             "\nUnproved: %d further entries pass the audit, but fewer than f + 1 voters of a region vouch for them."
                 .formatted(survivingSize - provedSize));
@@ -92,7 +99,9 @@ if (survivingSize > provedSize) {
         size,
         kept.frontier().getRoot(),
         Instant.ofEpochMilli(kept.timestampMillis()).toString(),
-        getProvedSize(), firstReplayedPosition, longest.frontier().getSize(),
+        getProvedSize(),
+        firstReplayedPosition,
+        longest.frontier().getSize(),
         longest.ledgerState().getClusters().stream()
             .filter(ClusterState::isListed)
             .map(ClusterState::getName)

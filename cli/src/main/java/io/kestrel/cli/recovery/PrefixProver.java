@@ -1,20 +1,16 @@
 package io.kestrel.cli.recovery;
 
-import java.util.Deque;
-import io.kestrel.command.ProgressBar;
-import java.util.ArrayDeque;
-import io.kestrel.core.store.PositionRange;
-import io.kestrel.storage.entries.SegmentTasks;
-import io.kestrel.auditor.SuffixAudit;
-import io.kestrel.storage.entries.SegmentScanner.RangeScanner;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.auditor.AuditOptions;
 import io.kestrel.auditor.StreamAudit;
+import io.kestrel.auditor.SuffixAudit;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
+import io.kestrel.command.ProgressBar;
 import io.kestrel.command.ProofFiles;
 import io.kestrel.core.store.ArchiveUnavailableException;
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.core.sync.snapshot.SnapshotCertificate;
 import io.kestrel.ledger.ClusterState;
@@ -34,12 +30,16 @@ import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.receipt.ReceiptFile;
 import io.kestrel.storage.RecoverySource;
+import io.kestrel.storage.entries.SegmentScanner.RangeScanner;
+import io.kestrel.storage.entries.SegmentTasks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,17 +56,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Each source executes its own log, and so claims a head.
- *   <li>The longest source is audited: from a snapshot on which f + 1 voters agree, or else from the genesis. Its earlier entries must have that root, and every other claim must be a prefix of it.
+ *   <li>The longest source is audited: from a snapshot on which f + 1 voters agree, or else from
+ *       the genesis. Its earlier entries must have that root, and every other claim must be a
+ *       prefix of it.
  *   <li>A prefix is proved by a certified checkpoint, or by the disks of f + 1 voters of one region
  *       that reach it. A disk counts for a voter only if it holds that voter's private epoch key.
  * </ol>
  */
 final class PrefixProver {
-/** What a {@link SuffixAudit} may take per entry, with a margin for the collector. */
-private static final int HEAP_BYTES_PER_SUFFIX_ENTRY = 1024;
+  /** What a {@link SuffixAudit} may take per entry, with a margin for the collector. */
+  private static final int HEAP_BYTES_PER_SUFFIX_ENTRY = 1024;
 
-/** The trees of one segment's first entries, by their end, and the receipts that it contradicts. */
-private record HashedSegment(NavigableMap<Long, MerkleFrontier> subtrees, List<String> forkedNames) {}
+  /**
+   * The trees of one segment's first entries, by their end, and the receipts that it contradicts.
+   */
+  private record HashedSegment(
+      NavigableMap<Long, MerkleFrontier> subtrees, List<String> forkedNames) {}
 
   private record Claim(String name, TreeHead head, boolean isCertified) {}
 
@@ -93,7 +98,7 @@ private record HashedSegment(NavigableMap<Long, MerkleFrontier> subtrees, List<S
 
   private @Nullable RecoverySource longest;
   private long certifiedSize;
-private long agreedSize;
+  private long agreedSize;
 
   PrefixProver(Genesis genesis) {
     this.genesis = genesis;
@@ -179,7 +184,8 @@ private long agreedSize;
   }
 
   /** With {@code agreed}, only the entries after it are replayed, if they fit in the heap. */
-Inspection provePrefix(@Nullable Snapshot agreed, AuditOptions audit, OutputOptions output) throws IOException {
+  Inspection provePrefix(@Nullable Snapshot agreed, AuditOptions audit, OutputOptions output)
+      throws IOException {
     RecoverySource source = requireNonNull(longest);
     long size = source.getHead().size();
     if (size == 0 || !genesis.getGenesisAt(size).getNetworkId().equals(genesis.getNetworkId())) {
@@ -188,14 +194,22 @@ Inspection provePrefix(@Nullable Snapshot agreed, AuditOptions audit, OutputOpti
     }
     try {
       RangeScanner entries = source.openEntries();
-if (agreed != null && size - agreed.frontier().getSize() < Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SUFFIX_ENTRY) {
-addCheckpoints(audit.getCheckpoints(), size);
-auditSuffix(agreed, entries, size, output);
-} else {
-StreamAudit.auditEntries(genesis, size,
-visitor -> entries.scanRange(new PositionRange(0, size), (_, entry) -> visitor.accept(entry)), this::checkEntry, audit, output);
-}
-} catch (DecodeException
+      if (agreed != null
+          && size - agreed.frontier().getSize()
+              < Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SUFFIX_ENTRY) {
+        addCheckpoints(audit.getCheckpoints(), size);
+        auditSuffix(agreed, entries, size, output);
+      } else {
+        StreamAudit.auditEntries(
+            genesis,
+            size,
+            visitor ->
+                entries.scanRange(new PositionRange(0, size), (_, entry) -> visitor.accept(entry)),
+            this::checkEntry,
+            audit,
+            output);
+      }
+    } catch (DecodeException
         | VerificationException
         | UncheckedIOException
         | ArchiveUnavailableException exception) {
@@ -220,81 +234,101 @@ visitor -> entries.scanRange(new PositionRange(0, size), (_, entry) -> visitor.a
   }
 
   private void addCheckpoints(List<TreeHead> checkpoints, long size) {
-for (TreeHead checkpoint : checkpoints) {
-if (checkpoint.size() > size) {
-throw new VerificationException("the ledger ends at size=%d, but a checkpoint has size=%d".formatted(size, checkpoint.size()));
-}
-addClaim(new Claim("--checkpoint", checkpoint, false));
-}}
+    for (TreeHead checkpoint : checkpoints) {
+      if (checkpoint.size() > size) {
+        throw new VerificationException(
+            "the ledger ends at size=%d, but a checkpoint has size=%d"
+                .formatted(size, checkpoint.size()));
+      }
+      addClaim(new Claim("--checkpoint", checkpoint, false));
+    }
+  }
 
-private void auditSuffix(Snapshot agreed, RangeScanner entries, long size, OutputOptions output) {
-agreedSize = agreed.frontier().getSize();
-Deque<Claim> earlierClaims = new ArrayDeque<>();
-while (!claims.isEmpty() && claims.element().head().size() <= agreedSize) {
-earlierClaims.add(claims.remove());
-}
-if (agreedSize > 0) {
-earlierClaims.add(new Claim("the snapshot of f + 1 voters", agreed.frontier().getTreeHead(), true));
-entries.scanRange(new PositionRange(agreedSize - 1, agreedSize), (_, last) ->
-snapshotsBySize.put(agreedSize, Snapshot.createWithoutChains(Entry.fromBytes(last).origin().timestampMillis(), agreed.frontier(), agreed.ledgerState())));
-}
-certifiedSize = agreedSize;
-frontier.appendSubtree(agreed.frontier());
-SuffixAudit audit = new SuffixAudit(genesis, agreed);
-if (size > agreedSize) {
-entries.scanRange(new PositionRange(agreedSize, size), (_, entry) -> {
-audit.addEntry(entry);
-checkEntry(entry, audit.getLedger());
-});
-}
-Set<Long> claimedSizes = earlierClaims.stream().map(claim -> claim.head().size()).collect(Collectors.toSet());
-MerkleFrontier prefix = new MerkleFrontier();
-try (ProgressBar progress = output.startProgressBar("verify")) {
-SegmentTasks.runTasks(SegmentTasks.splitRange(new PositionRange(0, agreedSize)),
-range -> hashSegment(entries, range, claimedSizes, audit),
-segment -> {
-appendSegment(prefix, segment, earlierClaims);
-progress.update(prefix.getSize(), agreedSize);
-});
-}
-audit.finishAudit();
-}
+  private void auditSuffix(Snapshot agreed, RangeScanner entries, long size, OutputOptions output) {
+    agreedSize = agreed.frontier().getSize();
+    Deque<Claim> earlierClaims = new ArrayDeque<>();
+    while (!claims.isEmpty() && claims.element().head().size() <= agreedSize) {
+      earlierClaims.add(claims.remove());
+    }
+    if (agreedSize > 0) {
+      earlierClaims.add(
+          new Claim("the snapshot of f + 1 voters", agreed.frontier().getTreeHead(), true));
+      entries.scanRange(
+          new PositionRange(agreedSize - 1, agreedSize),
+          (_, last) ->
+              snapshotsBySize.put(
+                  agreedSize,
+                  Snapshot.createWithoutChains(
+                      Entry.fromBytes(last).origin().timestampMillis(),
+                      agreed.frontier(),
+                      agreed.ledgerState())));
+    }
+    certifiedSize = agreedSize;
+    frontier.appendSubtree(agreed.frontier());
+    SuffixAudit audit = new SuffixAudit(genesis, agreed);
+    if (size > agreedSize) {
+      entries.scanRange(
+          new PositionRange(agreedSize, size),
+          (_, entry) -> {
+            audit.addEntry(entry);
+            checkEntry(entry, audit.getLedger());
+          });
+    }
+    Set<Long> claimedSizes =
+        earlierClaims.stream().map(claim -> claim.head().size()).collect(Collectors.toSet());
+    MerkleFrontier prefix = new MerkleFrontier();
+    try (ProgressBar progress = output.startProgressBar("verify")) {
+      SegmentTasks.runTasks(
+          SegmentTasks.splitRange(new PositionRange(0, agreedSize)),
+          range -> hashSegment(entries, range, claimedSizes, audit),
+          segment -> {
+            appendSegment(prefix, segment, earlierClaims);
+            progress.update(prefix.getSize(), agreedSize);
+          });
+    }
+    audit.finishAudit();
+  }
 
-/** Runs on any thread. */
-private HashedSegment hashSegment(RangeScanner entries, PositionRange range, Set<Long> claimedSizes, SuffixAudit audit) {
-HashedSegment segment = new HashedSegment(new TreeMap<>(), new ArrayList<>());
-MerkleFrontier subtree = new MerkleFrontier();
-entries.scanRange(range, (position, entry) -> {
-subtree.append(entry);
-audit.compareEarlierEntry(position, entry);
-ClaimedEntry claimed = claimedEntriesByPosition.get(position);
-if (claimed != null && !claimed.bytes().equals(ByteBuffer.wrap(entry))) {
-segment.forkedNames().add(claimed.name());
-}
-if (claimedSizes.contains(position + 1)) {
-segment.subtrees().put(position + 1, subtree.copy());
-}
-});
-segment.subtrees().put(range.end(), subtree);
-return segment;
-}
+  /** Runs on any thread. */
+  private HashedSegment hashSegment(
+      RangeScanner entries, PositionRange range, Set<Long> claimedSizes, SuffixAudit audit) {
+    HashedSegment segment = new HashedSegment(new TreeMap<>(), new ArrayList<>());
+    MerkleFrontier subtree = new MerkleFrontier();
+    entries.scanRange(
+        range,
+        (position, entry) -> {
+          subtree.append(entry);
+          audit.compareEarlierEntry(position, entry);
+          ClaimedEntry claimed = claimedEntriesByPosition.get(position);
+          if (claimed != null && !claimed.bytes().equals(ByteBuffer.wrap(entry))) {
+            segment.forkedNames().add(claimed.name());
+          }
+          if (claimedSizes.contains(position + 1)) {
+            segment.subtrees().put(position + 1, subtree.copy());
+          }
+        });
+    segment.subtrees().put(range.end(), subtree);
+    return segment;
+  }
 
-private void appendSegment(MerkleFrontier prefix, HashedSegment segment, Deque<Claim> remainingClaims) {
-long end = segment.subtrees().lastKey();
-while (!remainingClaims.isEmpty() && remainingClaims.element().head().size() <= end) {
-Claim claim = remainingClaims.remove();
-MerkleFrontier actual = prefix.copy();
-actual.appendSubtree(requireNonNull(segment.subtrees().get(claim.head().size())));
-if (!claim.head().equals(actual.getTreeHead())) {
-throw createForkFailure(claim.name(), actual.getSize());
-}}
-if (!segment.forkedNames().isEmpty()) {
-throw createForkFailure(segment.forkedNames().getFirst(), end);
-}
-prefix.appendSubtree(segment.subtrees().lastEntry().getValue());
-}
+  private void appendSegment(
+      MerkleFrontier prefix, HashedSegment segment, Deque<Claim> remainingClaims) {
+    long end = segment.subtrees().lastKey();
+    while (!remainingClaims.isEmpty() && remainingClaims.element().head().size() <= end) {
+      Claim claim = remainingClaims.remove();
+      MerkleFrontier actual = prefix.copy();
+      actual.appendSubtree(requireNonNull(segment.subtrees().get(claim.head().size())));
+      if (!claim.head().equals(actual.getTreeHead())) {
+        throw createForkFailure(claim.name(), actual.getSize());
+      }
+    }
+    if (!segment.forkedNames().isEmpty()) {
+      throw createForkFailure(segment.forkedNames().getFirst(), end);
+    }
+    prefix.appendSubtree(segment.subtrees().lastEntry().getValue());
+  }
 
-/** Takes the signers from the audited state, since a source's own snapshot may be forged. */
+  /** Takes the signers from the audited state, since a source's own snapshot may be forged. */
   private void verifyCertificate(Disk disk) {
     Snapshot audited = snapshotsBySize.get(disk.snapshotSize());
     if (disk.certificate() != null && audited != null) {
@@ -363,8 +397,7 @@ prefix.appendSubtree(segment.subtrees().lastEntry().getValue());
         ? createSourceFailure(
             name,
             new VerificationException(
-                "its first %d entries do not have the root of its snapshot"
-                    .formatted(size)))
+                "its first %d entries do not have the root of its snapshot".formatted(size)))
         : new CommandFailure(
             "%s and %s have forked: their first %d entries differ; find the false one with the banks' receipts, and leave it out"
                 .formatted(name, audited, size));

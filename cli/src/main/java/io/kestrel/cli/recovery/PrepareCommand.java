@@ -1,10 +1,9 @@
 package io.kestrel.cli.recovery;
 
-import io.kestrel.command.ProgressBar;
-import io.kestrel.storage.RecoveredRuns;
 import io.kestrel.client.Signer;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
+import io.kestrel.command.ProgressBar;
 import io.kestrel.command.profile.ClientProfile;
 import io.kestrel.command.profile.ProfileOptions;
 import io.kestrel.core.sync.snapshot.Snapshot;
@@ -18,6 +17,7 @@ import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.Recovery;
 import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.storage.Backup;
+import io.kestrel.storage.RecoveredRuns;
 import io.kestrel.support.GenesisFile;
 import io.kestrel.support.InputException;
 import java.io.IOException;
@@ -146,14 +146,16 @@ final class PrepareCommand implements Callable<Integer> {
   }
 
   private void copyLedger(Inspection inspection, Snapshot kept) throws IOException {
-Path target = outputDirectory.resolve(LEDGER_DIRECTORY);
-try (ProgressBar progress = output.startProgressBar("copy")) {
-inspection.source().copyPrefix(kept, target, count -> progress.update(count, kept.frontier().getSize()));
-}
-RecoveredRuns.copyRuns(kept.ledgerState(), sources.getDirectories(), target);
-}
+    Path target = outputDirectory.resolve(LEDGER_DIRECTORY);
+    try (ProgressBar progress = output.startProgressBar("copy")) {
+      inspection
+          .source()
+          .copyPrefix(kept, target, count -> progress.update(count, kept.frontier().getSize()));
+    }
+    RecoveredRuns.copyRuns(kept.ledgerState(), sources.getDirectories(), target);
+  }
 
-private void claimOutputDirectory() throws IOException {
+  private void claimOutputDirectory() throws IOException {
     Path marker = outputDirectory.resolve(INCOMPLETE_FILE);
     if (!Files.exists(marker)) {
       Backup.requireEmptyTarget(outputDirectory);

@@ -1,6 +1,5 @@
 package io.kestrel.cli.recovery;
 
-import io.kestrel.storage.RecoveredRuns;
 import io.kestrel.cli.server.ReplicaOption;
 import io.kestrel.client.Signer;
 import io.kestrel.command.CommandFailure;
@@ -26,6 +25,7 @@ import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.server.config.ReplicaConfiguration;
 import io.kestrel.storage.Backup;
 import io.kestrel.storage.BackupWriter;
+import io.kestrel.storage.RecoveredRuns;
 import io.kestrel.support.GenesisFile;
 import io.kestrel.support.InputException;
 import java.io.IOException;
@@ -174,8 +174,10 @@ public final class RecoverCommand {
                   count -> progress.update(count, prefix.size()))
               .writeCopy(configuration.dataDirectory(), /* requiresAllProofs= */ false);
     }
-    RecoveredRuns.copyRuns(first.ledgerState(), List.of(prepared.getDirectory()), configuration.dataDirectory());
-output.print( prefix,
+    RecoveredRuns.copyRuns(
+        first.ledgerState(), List.of(prepared.getDirectory()), configuration.dataDirectory());
+    output.print(
+        prefix,
         "Installed %d entries in %s. Now start the replica."
             .formatted(prefix.size(), configuration.dataDirectory()));
   }

@@ -1,10 +1,10 @@
 package io.kestrel.cli.recovery;
 
-import io.kestrel.storage.AgreedSnapshot;
 import io.kestrel.auditor.AuditOptions;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.storage.AgreedSnapshot;
 import io.kestrel.storage.FileStorage;
 import io.kestrel.support.InputException;
 import java.io.IOException;
@@ -31,12 +31,17 @@ final class SourceOptions {
           "A bank's receipt file. It proves a prefix, or is reported as lost. Repeatable.")
   private List<Path> receiptFiles = new ArrayList<>();
 
-  @Option(names = "--full-audit", description = "Replay from the genesis, even if the disks of f + 1 voters agree on a snapshot.")
-private boolean isFullAudit;
+  @Option(
+      names = "--full-audit",
+      description =
+          "Replay from the genesis, even if the disks of f + 1 voters agree on a snapshot.")
+  private boolean isFullAudit;
 
-@Mixin private AuditOptions audit;
+  @Mixin private AuditOptions audit;
 
-List<Path> getDirectories() { return directories; }
+  List<Path> getDirectories() {
+    return directories;
+  }
 
   void requireStoppedReplicas() throws IOException {
     for (Path directory : directories) {
@@ -62,6 +67,7 @@ List<Path> getDirectories() { return directories; }
       prover.addReceipt(file);
     }
     prover.addDirectories(directories);
-    return prover.provePrefix(isFullAudit ? null : AgreedSnapshot.findNewest(genesis, directories), audit, output);
+    return prover.provePrefix(
+        isFullAudit ? null : AgreedSnapshot.findNewest(genesis, directories), audit, output);
   }
 }

@@ -11,7 +11,10 @@ import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.KeyFiles;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.server.local.Polling;
+import io.kestrel.storage.AgreedSnapshot;
+import io.kestrel.storage.Backup;
 import io.kestrel.storage.FileStorage;
+import io.kestrel.storage.RecoveredRuns;
 import io.kestrel.storage.archive.ObjectStore;
 import io.kestrel.storage.archive.ObjectStores;
 import io.kestrel.storage.archive.TestBuckets;
@@ -97,6 +100,7 @@ class ArchiveCommandTest {
       EmbeddedNetwork.runCommand(
           "audit", "--data-directory", data, "--genesis", network.getGenesisFile());
       assertRecoverableFromTheArchiveAlone(network, location);
+      assertRecoverableWithoutReplay(network);
     }
   }
 
@@ -136,6 +140,36 @@ class ArchiveCommandTest {
     store.createObject("segment-0.forged", ByteRangeSource.wrap(forged.toByteArray()));
     assertThat(extract.apply(directory.resolve("ambiguous")).errorOutput())
         .contains("segment-0.forged", "hold different entries");
+  }
+
+  private void assertRecoverableWithoutReplay(BankNetwork network) throws IOException {
+    Path first = network.getReplicas().getFirst().getDataDirectory();
+    Path last = network.getReplicas().getLast().getDataDirectory();
+    String genesis = "--genesis=" + network.getGenesisFile();
+    String report = EmbeddedNetwork.runCommand("recover", "inspect", genesis, first, last);
+    assertThat(report).contains("Replayed from position 1100");
+    assertThat(
+            EmbeddedNetwork.runCommand("recover", "inspect", genesis, "--full-audit", first, last))
+        .isEqualTo(report.replaceFirst("Replayed.*\n", ""));
+    assertThat(AgreedSnapshot.findNewest(network.getPlan().getGenesis(), List.of(first, first)))
+        .isNull();
+
+    Path damaged = first.resolve("id-runs");
+    List<String> names = new FileSystemDirectory(damaged).listFiles(".run");
+    byte[] bytes = Files.readAllBytes(damaged.resolve(names.getFirst()));
+    bytes[bytes.length - 1] ^= 1;
+    // The replicas share the file by hard links.
+    Files.delete(damaged.resolve(names.getFirst()));
+    Files.write(damaged.resolve(names.getFirst()), bytes);
+    Path recovered = directory.resolve("recovered");
+    RecoveredRuns.copyRuns(
+        Backup.open(last).getSnapshot().ledgerState(), List.of(first, last), recovered);
+    assertThat(names)
+        .hasSize(4)
+        .allSatisfy(
+            name ->
+                assertThat(recovered.resolve("id-runs", name))
+                    .hasSameBinaryContentAs(last.resolve("id-runs", name)));
   }
 
   private void enableArchive(BankNetwork network, String location, String storeOption)

@@ -1,6 +1,5 @@
 package io.kestrel.cli.recovery;
 
-import io.kestrel.core.store.PositionRange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import io.kestrel.cli.training.EmbeddedNetwork;
 import io.kestrel.client.Signer;
 import io.kestrel.core.chain.LogRecord;
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.WriteAheadLog;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.ledger.Ledger;
@@ -252,7 +252,8 @@ class RecoverCommandTest {
     Genesis genesis = GenesisFile.read(old.getGenesisFile());
     List<byte[]> entries = new ArrayList<>();
     new RecoverySource(old.getFile("late/lagos-1"), genesis, List.of(), Set.of())
-        .openEntries().scanRange(new PositionRange(0, lostPosition + 1), (_, entry) -> entries.add(entry));
+        .openEntries()
+        .scanRange(new PositionRange(0, lostPosition + 1), (_, entry) -> entries.add(entry));
     // The entry ends with its bank's signature.
     entries.getLast()[entries.getLast().length - 20] ^= 1;
     try (FileStorage files = FileStorage.open(directory, Runnable::run, _ -> {})) {

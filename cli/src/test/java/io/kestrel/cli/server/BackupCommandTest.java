@@ -37,6 +37,7 @@ import io.kestrel.storage.disk.FileSystemDirectory;
 import io.kestrel.storage.disk.Frames;
 import io.kestrel.storage.disk.RecordFile;
 import io.kestrel.storage.entries.SegmentCopier;
+import io.kestrel.storage.entries.SegmentScanner;
 import io.kestrel.support.GenesisFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -227,7 +228,7 @@ class BackupCommandTest {
     other.append(new byte[1]);
     try (SegmentCopier copier =
         new SegmentCopier(
-            new FileSystemDirectory(backup.resolve("entries")),
+            SegmentScanner.createRangeScanner(new FileSystemDirectory(backup.resolve("entries"))),
             new FileSystemDirectory(copy.resolve("entries")))) {
       TreeHead head = Backup.open(backup).getSnapshot().frontier().getTreeHead();
       assertThatThrownBy(() -> copier.copyEntries(other, head, _ -> {}))

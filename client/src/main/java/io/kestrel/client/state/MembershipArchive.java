@@ -8,6 +8,7 @@ import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.Sha256;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.file.AtomicFiles;
+import io.kestrel.protocol.genesis.PinList;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.receipt.ConfigurationResolver;
 import java.io.ByteArrayInputStream;
@@ -53,8 +54,16 @@ public final class MembershipArchive implements ConfigurationResolver {
   private final Path directory;
   private final SigningContext signing;
   private final ProofSource source;
+  private final PinList pins;
 
   public MembershipArchive(Path directory, SigningContext signing, ProofSource source) {
+    this(directory, signing, source, new PinList(List.of()));
+  }
+
+  /** Creates an archive that follows no epoch before a pin, unless a receipt is older than that. */
+  public MembershipArchive(
+      Path directory, SigningContext signing, ProofSource source, PinList pins) {
+    this.pins = pins;
     this.directory = directory;
     this.signing = signing;
     this.source = source;
@@ -71,6 +80,10 @@ public final class MembershipArchive implements ConfigurationResolver {
         directory.resolve(HexFormat.of().formatHex(Sha256.getThreadDigest().digest(key)));
     try {
       List<Configuration> segment = readNearestSegment(clusterDirectory, first, epoch);
+      Configuration pinned = pins.selectStart(first, epoch);
+      if (segment.get(segment.size() - 1).epoch() < pinned.epoch()) {
+        segment = new ArrayList<>(List.of(pinned));
+      }
       while (segment.get(segment.size() - 1).epoch() < epoch) {
         extendSegment(segment, epoch, proofs);
         writeSegment(clusterDirectory, segment);

@@ -10,8 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 
 /**
  * Recent configurations of the genesis regions, which are trusted like the genesis. A new client or
@@ -64,6 +66,16 @@ public record PinList(List<Configuration> configurations) {
               .formatted(fields[0], configuration.clusterId()));
     }
     return Optional.of(configuration);
+  }
+
+  /**
+   * Returns the newest pin of the cluster of {@code trusted} up to {@code epoch}, or {@code
+   * trusted} if that is newer.
+   */
+  public Configuration selectStart(Configuration trusted, long epoch) {
+    return configurations.stream()
+        .filter(pin -> pin.clusterId() == trusted.clusterId() && pin.epoch() <= epoch)
+        .reduce(trusted, BinaryOperator.maxBy(Comparator.comparingLong(Configuration::epoch)));
   }
 
   public String formatFile(Genesis genesis) {

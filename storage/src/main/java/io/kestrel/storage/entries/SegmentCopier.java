@@ -9,17 +9,10 @@ import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
 import io.kestrel.storage.disk.FileNames;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
@@ -33,14 +26,14 @@ public final class SegmentCopier implements AutoCloseable {
 
   private final SegmentScanner.RangeScanner source;
   private final Directory target;
-  
+
   private final List<PositionRange> ranges = new ArrayList<>();
   private long firstPosition;
 
   public SegmentCopier(SegmentScanner.RangeScanner source, Directory target) {
     this.source = source;
     this.target = target;
-    
+
     deleteTemporaryFiles();
   }
 
@@ -54,12 +47,15 @@ public final class SegmentCopier implements AutoCloseable {
   public void copyEntries(MerkleFrontier existing, TreeHead expected, LongConsumer onProgress) {
     firstPosition = LAYOUT.getSegmentStart(existing.getSize());
     ranges.addAll(SegmentTasks.splitRange(new PositionRange(firstPosition, expected.size())));
-MerkleFrontier frontier = MerkleFrontier.load(existing, firstPosition);
-SegmentTasks.runTasks(ranges, range -> copySegment(range, existing), subtree -> {
-frontier.appendSubtree(subtree);
-onProgress.accept(frontier.getSize());
-});
-if (!frontier.getTreeHead().equals(expected)) {
+    MerkleFrontier frontier = MerkleFrontier.load(existing, firstPosition);
+    SegmentTasks.runTasks(
+        ranges,
+        range -> copySegment(range, existing),
+        subtree -> {
+          frontier.appendSubtree(subtree);
+          onProgress.accept(frontier.getSize());
+        });
+    if (!frontier.getTreeHead().equals(expected)) {
       throw new VerificationException(
           "the entries have %s, expected the snapshot's %s"
               .formatted(frontier.getTreeHead(), expected));
@@ -107,17 +103,18 @@ if (!frontier.getTreeHead().equals(expected)) {
               range.start() >>> LAYOUT.segmentLevel(),
               (frame, offset) -> writeFrame(file, frame, offset));
       List<byte[]> entries = new ArrayList<>();
-      source.scanRange(range,
-              (position, entry) -> {
-                entries.add(entry);
-                if (position + 1 == existing.getSize()) {
-                  verifyPrefix(existing, writer.getFrontier(), entries);
-                }
-                if (position + 1 == Math.min(range.end(), LAYOUT.getBlockEnd(position))) {
-                  writer.appendBlock(EntryBlock.copyOf(position + 1 - entries.size(), entries));
-                  entries.clear();
-                }
-              });
+      source.scanRange(
+          range,
+          (position, entry) -> {
+            entries.add(entry);
+            if (position + 1 == existing.getSize()) {
+              verifyPrefix(existing, writer.getFrontier(), entries);
+            }
+            if (position + 1 == Math.min(range.end(), LAYOUT.getBlockEnd(position))) {
+              writer.appendBlock(EntryBlock.copyOf(position + 1 - entries.size(), entries));
+              entries.clear();
+            }
+          });
       if (isWholeSegment(range)) {
         var _ = writer.finishSegment();
       }

@@ -1,7 +1,7 @@
 package io.kestrel.storage.entries;
 
-import io.kestrel.protocol.VerificationException;
 import io.kestrel.core.store.PositionRange;
+import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.Hash;
@@ -47,11 +47,11 @@ public final class SegmentScanner {
   }
 
   /** Visits every entry of a range, or throws. Thread-safe. */
-public interface RangeScanner {
-void scanRange(PositionRange range, EntryVisitor visitor);
-}
+  public interface RangeScanner {
+    void scanRange(PositionRange range, EntryVisitor visitor);
+  }
 
-/** Exceeds a block of the largest entries. */
+  /** Exceeds a block of the largest entries. */
   private static final int MAX_TORN_BYTES = 16 << 20;
 
   private static final long WRITE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -108,17 +108,19 @@ void scanRange(PositionRange range, EntryVisitor visitor);
   }
 
   /** Lists the files once, for many scans. */
-public static RangeScanner createRangeScanner(Directory directory) {
-NavigableMap<Long, SegmentFile> files = listFiles(directory);
-return (range, visitor) -> {
-long end = scanFiles(directory, files, range, visitor);
-if (end != range.end()) {
-throw new VerificationException("the entries from position=%d to position=%d are missing or damaged".formatted(end, range.end()));
-}
-};
-}
+  public static RangeScanner createRangeScanner(Directory directory) {
+    NavigableMap<Long, SegmentFile> files = listFiles(directory);
+    return (range, visitor) -> {
+      long end = scanFiles(directory, files, range, visitor);
+      if (end != range.end()) {
+        throw new VerificationException(
+            "the entries from position=%d to position=%d are missing or damaged"
+                .formatted(end, range.end()));
+      }
+    };
+  }
 
-private static long scanFiles(
+  private static long scanFiles(
       Directory directory,
       NavigableMap<Long, SegmentFile> files,
       PositionRange range,

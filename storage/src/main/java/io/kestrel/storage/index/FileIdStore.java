@@ -19,7 +19,6 @@ import io.kestrel.storage.disk.Frames;
 import io.kestrel.storage.disk.StorageThreads;
 import io.kestrel.storage.disk.WriteQueue;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -251,12 +250,13 @@ public final class FileIdStore implements IdStore, AutoCloseable {
   public void writePartition(RunManifest manifest, int partition, byte[] bytes) {
     RunManifest.Header header = manifest.getHeader();
     RunFileLayout fileLayout = new RunFileLayout(header);
-    try (DiskFile file = directory.openForWriting(fileLayout.formatName(RunFileLayout.FETCHED_SUFFIX))) {
-RunWriter.writeEncodedPartition(file, header, partition, bytes);
-}
-}
+    try (DiskFile file =
+        directory.openForWriting(fileLayout.formatName(RunFileLayout.FETCHED_SUFFIX))) {
+      RunWriter.writeEncodedPartition(file, header, partition, bytes);
+    }
+  }
 
-@Override
+  @Override
   public void addFetchedRun(RunManifest manifest) {
     addWrittenRun(manifest, RunFileLayout.FETCHED_SUFFIX, RunFileLayout.LOCAL_SUFFIX);
   }

@@ -1,7 +1,7 @@
 package io.kestrel.storage.index;
 
-import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.IdRows;
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.RunFilter;
 import io.kestrel.core.store.RunManifest;
 import io.kestrel.storage.disk.FileNames;
@@ -25,10 +25,11 @@ record RunFileLayout(RunManifest.Header header, long filtersOffset) {
   }
 
   String formatName(String suffix) {
-    return formatName(header.range(), suffix); }
+    return formatName(header.range(), suffix);
+  }
 
-static String formatName(PositionRange range, String suffix) {
-return FileNames.formatName(range.start(), "-") + FileNames.formatName(range.end(), suffix);
+  static String formatName(PositionRange range, String suffix) {
+    return FileNames.formatName(range.start(), "-") + FileNames.formatName(range.end(), suffix);
   }
 
   long getFiltersBytes() {

@@ -39,16 +39,17 @@ final class RunWriter implements AutoCloseable {
   }
 
   /** Writes a partition's filter, directory and rows, which {@code bytes} has in that order. */
-static void writeEncodedPartition(DiskFile file, RunManifest.Header header, int partition, byte[] bytes) {
-RunFileLayout fileLayout = new RunFileLayout(header);
-int filterBytes = header.getFilterBytes(partition);
-byte[] blocks = Arrays.copyOfRange(bytes, filterBytes, bytes.length);
-file.write(fileLayout.filtersOffset() + header.getFilterOffset(partition), bytes, filterBytes);
-file.write(fileLayout.getDirectoryOffset(partition), blocks, blocks.length);
-file.startWriteback();
-}
+  static void writeEncodedPartition(
+      DiskFile file, RunManifest.Header header, int partition, byte[] bytes) {
+    RunFileLayout fileLayout = new RunFileLayout(header);
+    int filterBytes = header.getFilterBytes(partition);
+    byte[] blocks = Arrays.copyOfRange(bytes, filterBytes, bytes.length);
+    file.write(fileLayout.filtersOffset() + header.getFilterOffset(partition), bytes, filterBytes);
+    file.write(fileLayout.getDirectoryOffset(partition), blocks, blocks.length);
+    file.startWriteback();
+  }
 
-/** Returns the row count of the next partition; 0 after the last. */
+  /** Returns the row count of the next partition; 0 after the last. */
   int getNextRowCount() {
     return header.getRowCount(partition);
   }

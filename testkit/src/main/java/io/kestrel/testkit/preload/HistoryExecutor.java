@@ -47,6 +47,10 @@ final class HistoryExecutor {
     storage.idIndex().reset(0);
   }
 
+  Ledger getLedger() {
+    return ledger;
+  }
+
   /** Executes a command, or throws {@link IllegalArgumentException} if it would fail. */
   void executeCommand(EncodedCommand command, long timestampMillis) {
     CommandError error = ledger.findCommandError(command);

@@ -34,6 +34,7 @@ public final class PreloadedLedger {
   public void install(Path dataDirectory) throws IOException {
     FileStorage.linkEntries(resolveDataDirectory(workDirectory), dataDirectory);
     FileStorage.linkIdIndex(resolveDataDirectory(workDirectory), dataDirectory);
+    FileStorage.copyBalanceIndex(resolveDataDirectory(workDirectory), dataDirectory);
     CompletableFuture<?> storageFailure = new CompletableFuture<>();
     try (FileStorage storage =
         FileStorage.open(dataDirectory, Runnable::run, storageFailure::completeExceptionally)) {

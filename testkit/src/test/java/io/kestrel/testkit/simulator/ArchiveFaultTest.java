@@ -29,7 +29,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Archives that are down, wrong, shared or destroyed, and voters that lie about them. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -170,9 +169,6 @@ class ArchiveFaultTest extends ArchiveScenarioSteps {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Open bug: see journal/archive.md, Not done.",
-      withExceptions = SimulationFailure.class)
   void backlogOfRetriesOfArchivedIdRunsCompletes() {
     assertBacklogOfRetriesCompletes();
   }

@@ -11,13 +11,16 @@ import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.request.FastestPeerClient;
 import io.kestrel.core.sync.request.SyncClient;
 import io.kestrel.ledger.Ledger;
+import io.kestrel.protocol.command.IdRun;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -37,6 +40,10 @@ public final class IdResolver implements TransferIdIndex {
   private static final int MAX_RUNNING_STEP_COUNT = 4;
   private static final int MAX_ARCHIVE_REQUEST_COUNT = 4;
   private static final int MAX_BANK_LOOKUP_COUNT = 4096;
+
+  /** About 2 MiB, and many times the IDs of one call. */
+  private static final int MAX_CACHED_RESULT_COUNT = 16_384;
+
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -61,6 +68,11 @@ public final class IdResolver implements TransferIdIndex {
 
   /** The resolution of the oldest unresolved {@code keys} of a bank. */
   private record Step(BankQueue bank, List<KeyReference> references, List<TransferKey> keys) {}
+
+  private record RunKey(IdRun run, TransferKey key) {}
+
+  /** A certified run never changes. A call that times out thus continues when it is repeated. */
+  private final SequencedMap<RunKey, Long> cachedResults = new LinkedHashMap<>();
 
   private final HistoryIndexer indexer;
   private final RunBlockReader blockReader;
@@ -180,7 +192,17 @@ public final class IdResolver implements TransferIdIndex {
       this.step = step;
       positions = lookup.positions();
       unanswered = new ArrayList<>(lookup.remoteReads());
+      for (IdStore.RemoteRead read : lookup.remoteReads()) {
+        Long cached = cachedResults.get(createRunKey(read));
+        if (cached != null) {
+          recordPosition(read, cached);
+        }
+      }
       unsent = new ArrayList<>(unanswered);
+    }
+
+    private RunKey createRunKey(IdStore.RemoteRead read) {
+      return new RunKey(read.run().getRun(), step.keys().get(read.keyIndex()));
     }
 
     void sendRequests() {
@@ -214,17 +236,25 @@ public final class IdResolver implements TransferIdIndex {
       if (found == null) {
         unsent.clear();
       } else {
-        unanswered.removeAll(reads);
         for (int index = 0; index < found.length; index++) {
-          int keyIndex = reads.get(index).keyIndex();
-          if (positions[keyIndex] == UNRESOLVED
-              && (found[index] != ABSENT
-                  || unanswered.stream().noneMatch(read -> read.keyIndex() == keyIndex))) {
-            positions[keyIndex] = found[index];
+          recordPosition(reads.get(index), found[index]);
+          cachedResults.put(createRunKey(reads.get(index)), found[index]);
+          if (cachedResults.size() > MAX_CACHED_RESULT_COUNT) {
+            cachedResults.pollFirstEntry();
           }
         }
       }
       sendRequests();
+    }
+
+    private void recordPosition(IdStore.RemoteRead read, long position) {
+      unanswered.remove(read);
+      int keyIndex = read.keyIndex();
+      if (positions[keyIndex] == UNRESOLVED
+          && (position != ABSENT
+              || unanswered.stream().noneMatch(other -> other.keyIndex() == keyIndex))) {
+        positions[keyIndex] = position;
+      }
     }
   }
 
