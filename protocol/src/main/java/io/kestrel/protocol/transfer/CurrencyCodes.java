@@ -2,10 +2,16 @@ package io.kestrel.protocol.transfer;
 
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between a three-letter currency and its three ASCII bytes packed into an int. */
 public final class CurrencyCodes {
   public static final int SIZE = 3;
+
+  /**
+   * The results of {@link #format} by the low five bits of each letter. A race only repeats one.
+   */
+  private static final @Nullable String[] CACHED_TEXTS = new String[1 << 15];
 
   private CurrencyCodes() {}
 
@@ -31,6 +37,19 @@ public final class CurrencyCodes {
   }
 
   public static String format(int code) {
+    if (!isValid(code)) {
+      return createText(code);
+    }
+    int index = (code >>> 16 & 31) << 10 | (code >>> 8 & 31) << 5 | (code & 31);
+    String text = CACHED_TEXTS[index];
+    if (text == null) {
+      text = createText(code);
+      CACHED_TEXTS[index] = text;
+    }
+    return text;
+  }
+
+  private static String createText(int code) {
     return new String(
         new char[] {(char) (code >>> 16), (char) (code >>> 8 & 0xff), (char) (code & 0xff)});
   }

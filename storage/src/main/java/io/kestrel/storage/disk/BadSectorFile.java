@@ -52,6 +52,11 @@ final class BadSectorFile implements DiskFile {
   }
 
   @Override
+  public void writeUncached(long fileOffset, byte[] buffer, int length) {
+    delegate.writeUncached(fileOffset, buffer, length);
+  }
+
+  @Override
   public MemorySegment mapRange(long fileOffset, long length, Arena arena) {
     try {
       return delegate.mapRange(fileOffset, length, arena);

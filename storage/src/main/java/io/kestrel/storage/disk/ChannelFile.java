@@ -8,9 +8,16 @@ import java.nio.file.Path;
 import java.util.Arrays;
 
 /** An open file of the real file system. */
-record ChannelFile(Path path, FileChannel channel) implements DiskFile {
+record ChannelFile(Path path, FileChannel channel, DirectWriter directWriter) implements DiskFile {
   /** The JDK keeps a direct buffer per thread, as large as that thread's largest transfer. */
   private static final int MAX_TRANSFER_BYTES = 256 << 10;
+
+  /** A shorter direct write costs more time than the pages that it saves. */
+  private static final int MIN_DIRECT_BYTES = 32 << 10;
+
+  ChannelFile(Path path, FileChannel channel) {
+    this(path, channel, new DirectWriter(path));
+  }
 
   @Override
   public long getSize() {
@@ -44,15 +51,26 @@ record ChannelFile(Path path, FileChannel channel) implements DiskFile {
 
   @Override
   public void write(long fileOffset, byte[] buffer, int length) {
-    FileOperation.run(
-        "write",
-        path,
-        () -> {
-          int offset = 0;
-          while (offset < length) {
-            offset += channel.write(wrapSlice(buffer, offset, length), fileOffset + offset);
-          }
-        });
+    writeRange(fileOffset, buffer, 0, length);
+  }
+
+  /** The partial pages at both ends go through the page cache, so no file needs padding. */
+  @Override
+  public void writeUncached(long fileOffset, byte[] buffer, int length) {
+    int start = Math.floorMod(-fileOffset, DirectWriter.PAGE_BYTES);
+    int end = length - Math.floorMod(fileOffset + length, DirectWriter.PAGE_BYTES);
+    if (end - start < MIN_DIRECT_BYTES) {
+      write(fileOffset, buffer, length);
+      return;
+    }
+    writeRange(fileOffset, buffer, 0, start);
+    ByteBuffer pages = ByteBuffer.wrap(buffer, start, end - start);
+    if (!FileOperation.call(
+        "write", path, () -> directWriter.tryWrite(fileOffset + start, pages))) {
+      writeRange(fileOffset, buffer, start, end);
+      startWriteback();
+    }
+    writeRange(fileOffset, buffer, end, length);
   }
 
   @Override
@@ -78,7 +96,27 @@ record ChannelFile(Path path, FileChannel channel) implements DiskFile {
 
   @Override
   public void close() {
-    FileOperation.run("close", path, channel::close);
+    FileOperation.run(
+        "close",
+        path,
+        () -> {
+          try (channel) {
+            directWriter.close();
+          }
+        });
+  }
+
+  /** Writes a part of {@code buffer}, whose first byte belongs at {@code fileOffset}. */
+  private void writeRange(long fileOffset, byte[] buffer, int start, int end) {
+    FileOperation.run(
+        "write",
+        path,
+        () -> {
+          int offset = start;
+          while (offset < end) {
+            offset += channel.write(wrapSlice(buffer, offset, end), fileOffset + offset);
+          }
+        });
   }
 
   private static ByteBuffer wrapSlice(byte[] bytes, int offset, int end) {

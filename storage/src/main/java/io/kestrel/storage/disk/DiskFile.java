@@ -37,6 +37,14 @@ public interface DiskFile extends ByteRangeSource, AutoCloseable {
     write(fileOffset, content.getBuffer(), content.getSize());
   }
 
+  /**
+   * Does what {@link #write} does for bytes that are not read soon, if possible without the page
+   * cache. It may wait for the disk, and still needs a {@link #sync}.
+   */
+  default void writeUncached(long fileOffset, byte[] buffer, int length) {
+    write(fileOffset, buffer, length);
+  }
+
   /** Shortens the file to at most {@code size} bytes. */
   void truncate(long size);
 

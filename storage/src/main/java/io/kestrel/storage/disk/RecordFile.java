@@ -78,12 +78,15 @@ public final class RecordFile implements AutoCloseable {
     return offset;
   }
 
-  /** Appends a record, without waiting for the disk, and returns the new size of the file. */
+  /** Appends a record, without a sync, and returns the new size of the file. */
   public long append(Encodable record) {
     return appendAll(List.of(record), 0)[0];
   }
 
-  /** Appends records of about {@code expectedBytes} in one write, and returns their end offsets. */
+  /**
+   * Appends records of about {@code expectedBytes} in one write, and returns their end offsets. A
+   * long write bypasses the page cache.
+   */
   public synchronized long[] appendAll(List<? extends Encodable> records, int expectedBytes) {
     buffer =
         buffer.getBuffer().length < expectedBytes ? new ByteWriter(expectedBytes) : buffer.reset();
@@ -94,12 +97,8 @@ public final class RecordFile implements AutoCloseable {
       Frames.writeChecksum(buffer.getBuffer(), offset, size + offset);
       endOffsets[index] = size + buffer.getSize();
     }
-    file.write(size, buffer);
-    long previousSize = size;
+    file.writeUncached(size, buffer.getBuffer(), buffer.getSize());
     size += buffer.getSize();
-    if (size / DiskFile.WRITEBACK_BYTES != previousSize / DiskFile.WRITEBACK_BYTES) {
-      file.startWriteback();
-    }
     return endOffsets;
   }
 

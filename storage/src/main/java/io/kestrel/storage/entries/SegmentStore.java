@@ -73,7 +73,7 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     pinnedNodes = new PinnedNodes(directory);
     writeQueue = threads.createQueue("entries");
     replicaThread = threads.replicaThread();
-    writeThresholdBytes = recentBytes / 32;
+    writeThresholdBytes = recentBytes / 16;
   }
 
   /** Stored entries above the new size stay on disk, hidden until they are appended again. */

@@ -12,6 +12,9 @@ import java.util.List;
 
 /** Appends blocks to a partial segment file. The caller holds the lock of the segment. */
 final class SegmentWriter implements AutoCloseable {
+  /** A backlog is written in longer steps, since each waits for the disk. */
+  private static final int MAX_WRITE_BYTES = 3 * DiskFile.WRITEBACK_BYTES;
+
   private record BlockRange(MemoryBlock block, long start, long end) implements Encodable {
     @Override
     public void encode(ByteWriter writer) {
@@ -51,7 +54,7 @@ final class SegmentWriter implements AutoCloseable {
     long position = end;
     int sizeBytes = 0;
     for (MemoryBlock block : blocks) {
-      if (position == maxEnd || sizeBytes >= DiskFile.WRITEBACK_BYTES) {
+      if (position == maxEnd || sizeBytes >= MAX_WRITE_BYTES) {
         break;
       }
       ranges.add(new BlockRange(block, position, Math.min(block.getEnd(), maxEnd)));

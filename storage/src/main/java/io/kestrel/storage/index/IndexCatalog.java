@@ -152,6 +152,10 @@ final class IndexCatalog implements AutoCloseable {
     discardWriter(filters);
   }
 
+  void evictFromCache(RunFile run) {
+    directory.evictFromCache(run.name);
+  }
+
   void discardWriter(RunWriter writer) {
     writer.close();
     directory.delete(writer.temporaryName);

@@ -164,6 +164,7 @@ final class RunBuilder implements AutoCloseable {
       if (merge.writePartitions(PARTITIONS_PER_STEP)) {
         merges.remove(merge);
         catalog.addLocalRun(merge.writer, generation);
+        merge.inputs.forEach(catalog::evictFromCache);
       }
     } catch (VerificationException _) {
       discardMerge(merge);
@@ -195,7 +196,7 @@ final class RunBuilder implements AutoCloseable {
     for (int offset = 0; writer.getNextRowCount() > 0; offset += partitionRows.length) {
       System.arraycopy(
           sortedRows, offset, partitionRows, 0, writer.getNextRowCount() * IdRows.WORD_COUNT);
-      writer.writePartition(partitionRows);
+      writer.writePartition(partitionRows, /* isReadSoon= */ true);
     }
   }
 

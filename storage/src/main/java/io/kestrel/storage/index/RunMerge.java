@@ -105,7 +105,7 @@ final class RunMerge {
       for (int offset = 0; offset < length; offset += IdRows.WORD_COUNT) {
         takeRow(offset);
       }
-      writer.writePartition(partitionRows);
+      writer.writePartition(partitionRows, /* isReadSoon= */ false);
     }
     return writer.getNextRowCount() == 0;
   }

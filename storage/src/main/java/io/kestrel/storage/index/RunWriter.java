@@ -55,7 +55,7 @@ final class RunWriter implements AutoCloseable {
   }
 
   /** Writes the first {@link #getNextRowCount} of the sorted {@code rows}. */
-  void writePartition(long[] rows) {
+  void writePartition(long[] rows, boolean isReadSoon) {
     int rowCount = getNextRowCount();
     int directoryBytes = layout.getDirectoryBytes(partition);
     int length = directoryBytes + rowCount * IdRows.SIZE_BYTES;
@@ -80,7 +80,11 @@ final class RunWriter implements AutoCloseable {
         .write(Hash.compute(Domain.ID_RUN_PART, filter))
         .write(Hash.compute(Domain.ID_RUN_PART, buffer, 0, directoryBytes));
     file.write(layout.filtersOffset() + filterOffset, filter, filter.length);
-    file.write(layout.getDirectoryOffset(partition), buffer, length);
+    if (isReadSoon) {
+      file.write(layout.getDirectoryOffset(partition), buffer, length);
+    } else {
+      file.writeUncached(layout.getDirectoryOffset(partition), buffer, length);
+    }
     file.startWriteback();
     partition++;
   }

@@ -41,6 +41,8 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
    */
   private static final int MAX_PENDING_BYTES = 64 << 20;
 
+  private static final int MAX_SPARE_BYTES = 4 << 20;
+
   private final LogFiles files;
   private final LogWriter writer;
   private final DurableAddressFile durableAddressFile;
@@ -59,7 +61,10 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
   private final Deque<CommitGroup> pendingGroups = new ArrayDeque<>();
 
   private @Nullable CommitGroup openGroup;
-  private @Nullable ByteWriter spareBuffer;
+
+  /** One group grows while the previous one is written, so two buffers alternate. */
+  private final Deque<ByteWriter> spareBuffers = new ArrayDeque<>();
+
   private long pendingBytes;
   private boolean isCommitRunning;
   private int writeThresholdBytes = WRITE_THRESHOLD_BYTES;
@@ -221,8 +226,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
       return openGroup;
     }
     InvariantViolation.check(nextGroupAddress > 0, "the log was changed before its replay");
-    ByteWriter buffer = spareBuffer == null ? new ByteWriter() : spareBuffer.reset();
-    spareBuffer = null;
+    ByteWriter buffer = spareBuffers.isEmpty() ? new ByteWriter() : spareBuffers.pop().reset();
     if (nextGroupAddress == firstGroupAddress
         || LogAddress.getFileOffset(nextGroupAddress) == LogFileHeader.SIZE) {
       Frames.append(buffer, new SyncMarker(previousGroupEndAddress, pruneAddress));
@@ -277,7 +281,9 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
       marker = new SyncMarker(group.getEndAddress(), pruneAddress);
       pendingGroups.removeFirst();
       pendingBytes -= group.frames().getSize();
-      spareBuffer = group.frames().getSize() <= 2 * WRITE_THRESHOLD_BYTES ? group.frames() : null;
+      if (spareBuffers.size() < 2 && group.frames().getSize() <= MAX_SPARE_BYTES) {
+        spareBuffers.push(group.frames());
+      }
       // Submitted under the lock, so that a later sync's callback cannot overtake these.
       List<Runnable> callbacks = group.callbacks();
       if (!callbacks.isEmpty()) {

@@ -92,6 +92,10 @@ public final class SubmissionTable {
     return transfers.getRow(row);
   }
 
+  public int getBankId(int row) {
+    return transfers.getBankId(row);
+  }
+
   public Status getStatus(int row) {
     return STATUSES[statuses[row]];
   }

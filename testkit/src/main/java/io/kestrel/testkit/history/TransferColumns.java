@@ -56,6 +56,10 @@ final class TransferColumns {
         KINDS[kinds[row]]);
   }
 
+  int getBankId(int row) {
+    return bankIds[row];
+  }
+
   boolean hasSameKey(int row, TransferFields transfer) {
     return idLows[row] == transfer.idLow()
         && idHighs[row] == transfer.idHigh()

@@ -42,6 +42,9 @@ final class ClientLoad implements AutoCloseable {
   private static final double MAX_CONNECTION_FEED_ENTRIES_PER_SECOND = 40_000;
   private static final double MAX_CONNECTION_READS_PER_SECOND = 4_000;
 
+  /** Takes about half of a load thread if the SDK refuses each transfer on it. */
+  private static final double MAX_THREAD_TRANSFERS_PER_SECOND = 200_000;
+
   private final RunPlan plan;
   private final ClientSettings settings;
 
@@ -173,12 +176,23 @@ final class ClientLoad implements AutoCloseable {
   void startTraffic(RunClock clock) {
     followers.forEach(follower -> follower.readEntries(clock));
     probes.forEach(probe -> probeThreads.execute(() -> probe.readUntilInterrupted(clock)));
-    for (LoadGenerator generator : generators) {
+    generators.forEach(generator -> startLoadThreads(generator, clock));
+  }
+
+  private void startLoadThreads(LoadGenerator generator, RunClock clock) {
+    Traffic traffic = plan.workload().traffic();
+    String region = generator.getSubmissions().getRegion();
+    double transferRate =
+        traffic.rate().getPeakRate()
+            * traffic.regionShares().get(plan.network().getRegions().indexOf(region));
+    int threadCount = 1 + (int) (transferRate / MAX_THREAD_TRANSFERS_PER_SECOND);
+    for (int index = 0; index < threadCount; index++) {
+      int threadIndex = index;
       threads.add(
           Thread.ofPlatform()
-              .name("load-" + generator.getSubmissions().getRegion())
+              .name("load-" + region)
               .daemon()
-              .start(() -> generator.issueCalls(clock)));
+              .start(() -> generator.issueCalls(clock, threadIndex, threadCount)));
     }
   }
 

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Issues one region's planned submissions and reads, open loop: a call is made when it is due,
- * however many are unanswered. One thread issues them, and the SDK's thread records the outcomes.
+ * however many are unanswered. Each of a few threads issues those of its banks, and the SDK's
+ * thread records the outcomes.
  */
 final class LoadGenerator {
   /** Arrivals closer than this share a wake-up. The wait counts toward their latency. */
@@ -68,11 +69,27 @@ final class LoadGenerator {
     openCount = new AtomicInteger(submissions.getRowCount() + reads.size());
   }
 
-  /** Returns after the last call has been made, or when the thread is interrupted. */
-  void issueCalls(RunClock clock) {
+  /**
+   * Issues the submissions of every {@code threadCount}-th bank, and on thread 0 all reads. Returns
+   * after the last call, or when the thread is interrupted.
+   */
+  void issueCalls(RunClock clock, int threadIndex, int threadCount) {
+    Histogram threadLagMicros = Histograms.createEmpty();
+    issueCalls(clock, threadIndex, threadCount, threadLagMicros);
+    synchronized (lagMicros) {
+      lagMicros.add(threadLagMicros);
+    }
+  }
+
+  private void issueCalls(
+      RunClock clock, int threadIndex, int threadCount, Histogram threadLagMicros) {
     int row = 0;
-    int readIndex = 0;
+    int readIndex = threadIndex == 0 ? 0 : reads.size();
     while (!Thread.currentThread().isInterrupted()) {
+      while (row < submissions.getRowCount()
+          && submissions.getBankId(row) % threadCount != threadIndex) {
+        row++;
+      }
       long submissionMicros =
           row < submissions.getRowCount() ? submissions.getScheduledMicros(row) : Long.MAX_VALUE;
       long readMicros =
@@ -88,7 +105,7 @@ final class LoadGenerator {
         issueRead(reads.get(readIndex++), clock);
       } else {
         if (dueMicros >= 0) {
-          lagMicros.recordValue(lateMicros);
+          threadLagMicros.recordValue(lateMicros);
         }
         submitTransfer(row++, clock);
       }

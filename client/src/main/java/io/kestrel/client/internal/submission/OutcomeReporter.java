@@ -5,13 +5,10 @@ import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.runtime.Diagnostics;
-import io.kestrel.protocol.transfer.TransferKey;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -33,7 +30,7 @@ public final class OutcomeReporter {
   private final SentIdRecorder sentIds;
   private final Diagnostics diagnostics;
   private final AtomicInteger outstandingCount = new AtomicInteger();
-  private final Map<TransferKey, Integer> openCountsById = new ConcurrentHashMap<>();
+  private final OpenIdCounts openCounts = new OpenIdCounts();
   private final Queue<PendingOutcome> pendingOutcomes = new ConcurrentLinkedQueue<>();
   private final AtomicReference<String> lastLoggedFailure = new AtomicReference<>("");
 
@@ -47,7 +44,7 @@ public final class OutcomeReporter {
   /** Counts a new submission, and returns how many await an outcome. */
   int addOutstanding(Submission submission) {
     for (UUID id : submission.getIds()) {
-      openCountsById.merge(submission.createKey(id), 1, Integer::sum);
+      openCounts.incrementCount(submission.getBankId(), id);
     }
     return outstandingCount.incrementAndGet();
   }
@@ -67,7 +64,7 @@ public final class OutcomeReporter {
       return true;
     }
     for (UUID id : submission.getIds()) {
-      if (openCountsById.getOrDefault(submission.createKey(id), 0) > unsentCount) {
+      if (openCounts.getCount(submission.getBankId(), id) > unsentCount) {
         return true;
       }
     }
@@ -79,8 +76,7 @@ public final class OutcomeReporter {
     if (!submission.isWithdrawn()) {
       submission.markWithdrawn();
       for (UUID id : submission.getIds()) {
-        openCountsById.computeIfPresent(
-            submission.createKey(id), (key, count) -> count == 1 ? null : count - 1);
+        openCounts.decrementCount(submission.getBankId(), id);
       }
     }
   }
