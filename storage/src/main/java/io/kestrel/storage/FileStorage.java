@@ -8,6 +8,7 @@ import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.storage.archive.ObjectStores;
 import io.kestrel.storage.disk.Directory;
+import io.kestrel.storage.disk.DiskLoad;
 import io.kestrel.storage.disk.FileOperation;
 import io.kestrel.storage.disk.FileSystemDirectory;
 import io.kestrel.storage.disk.StorageThreads;
@@ -60,7 +61,10 @@ public final class FileStorage implements AutoCloseable {
           new DirectoryStorage(
               decorator.apply(root),
               StorageSettings.DEFAULT,
-              new StorageThreads(name -> createWriter(name, onFailure), replicaThread),
+              new StorageThreads(
+                  name -> createWriter(name, onFailure),
+                  replicaThread,
+                  new DiskLoad(System::nanoTime)),
               ObjectStores.createForDataDirectory(dataDirectory)::openStore,
               Ed25519.INSTANCE,
               new SecureRandom());

@@ -12,9 +12,9 @@ import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 
-/** Zstandard, for one block of entries at a time. Thread-safe. */
+/** Zstandard, for one block of entries or one log record at a time. Thread-safe. */
 @SuppressWarnings("restricted") // The launcher enables native access.
-final class BlockCompression {
+public final class BlockCompression {
   /** Level 1 saves 8% more, and decompresses half as fast; see journal/compressed-backfill.md. */
   private static final int LEVEL = -1;
 
@@ -34,7 +34,7 @@ final class BlockCompression {
 
   private BlockCompression() {}
 
-  static byte[] compressBytes(byte[] buffer, int offset, int length) {
+  public static byte[] compressBytes(byte[] buffer, int offset, int length) {
     byte[] output = new byte[(int) Zstd.compressBound(length)];
     ZstdCompressCtx context =
         Objects.requireNonNullElseGet(
@@ -47,7 +47,7 @@ final class BlockCompression {
   /**
    * Fills exactly {@code outputLength} bytes of {@code output}, or throws {@link DecodeException}.
    */
-  static void decompressBytes(
+  public static void decompressBytes(
       byte[] buffer, int offset, int length, byte[] output, int outputLength) {
     ZstdDecompressCtx context =
         Objects.requireNonNullElseGet(DECOMPRESSORS.poll(), ZstdDecompressCtx::new);

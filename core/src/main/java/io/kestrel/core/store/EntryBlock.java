@@ -19,6 +19,9 @@ public final class EntryBlock implements Encodable {
   private static final int PLAIN_VERSION = 1;
   private static final int COMPRESSED_VERSION = 2;
 
+  /** The version, the first position as a varint, and the count. */
+  private static final int MAX_HEADER_BYTES = 1 + 9 + Short.BYTES;
+
   /** The decompressed and the compressed length. */
   private static final int COMPRESSION_HEADER_BYTES = 2 * Integer.BYTES;
 
@@ -77,21 +80,32 @@ public final class EntryBlock implements Encodable {
 
   /** Returns the compressed form, or this block if it is too large or does not shrink. */
   public EntryBlock compressEntries() {
-    if (isCompressed() || plainBytes > MAX_DECOMPRESSED_BYTES) {
-      return this;
+    EntryBlock compressed =
+        isCompressed() ? null : tryCompress(start, entryCount, buffer, payloadOffset, plainBytes);
+    return compressed == null ? this : compressed;
+  }
+
+  /**
+   * Returns a compressed block of entries that each follow their length, or null if they are too
+   * large or do not shrink.
+   */
+  public static @Nullable EntryBlock tryCompress(
+      long start, int entryCount, byte[] buffer, int offset, int plainBytes) {
+    if (plainBytes > MAX_DECOMPRESSED_BYTES) {
+      return null;
     }
-    byte[] compressed = BlockCompression.compressBytes(buffer, payloadOffset, plainBytes);
+    byte[] compressed = BlockCompression.compressBytes(buffer, offset, plainBytes);
     if (!savesSpace(compressed.length, plainBytes)) {
-      return this;
+      return null;
     }
     ByteWriter writer =
-        new ByteWriter(payloadOffset - offset + COMPRESSION_HEADER_BYTES + compressed.length)
+        new ByteWriter(MAX_HEADER_BYTES + COMPRESSION_HEADER_BYTES + compressed.length)
             .writeByte(COMPRESSED_VERSION)
             .writeVarLong(start)
             .writeShort(entryCount)
             .writeInt(plainBytes)
             .writeBytes(compressed);
-    return new EntryBlock(new ByteReader(writer.takeBytes()));
+    return new EntryBlock(new ByteReader(writer.getBuffer(), 0, writer.getSize()));
   }
 
   /** Returns the entries, or throws {@link DecodeException} if they cannot be decompressed. */

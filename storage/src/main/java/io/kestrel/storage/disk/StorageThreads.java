@@ -10,9 +10,15 @@ import java.util.function.Function;
  *     of its tasks must stop the replica
  * @param replicaThread runs durability callbacks, in the order of submission
  */
-public record StorageThreads(Function<String, Executor> writerFactory, Executor replicaThread) {
+public record StorageThreads(
+    Function<String, Executor> writerFactory, Executor replicaThread, DiskLoad diskLoad) {
   /** The one queue whose tasks compute, and never wait for the disk. */
   public static final String HASHING_QUEUE_NAME = "hashing";
+
+  /** For stores whose disk never counts as saturated. */
+  public StorageThreads(Function<String, Executor> writerFactory, Executor replicaThread) {
+    this(writerFactory, replicaThread, new DiskLoad(() -> 0));
+  }
 
   public WriteQueue createQueue(String name) {
     return new WriteQueue(writerFactory.apply(name));

@@ -4,6 +4,7 @@ import io.kestrel.core.store.EntryBlock;
 import io.kestrel.ledger.EntrySink;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import java.util.Arrays;
@@ -109,7 +110,7 @@ final class MemoryBlock implements MerkleFrontier.NodeListener {
     return entries.getBuffer().length > 8 * EXPECTED_ENTRY_BYTES * entryLengths.length;
   }
 
-  /** Bounds what {@link #encodeRange} writes. Its other fields are shorter than a hash. */
+  /** Bounds what {@link #createFrame} encodes. Its other fields are shorter than a hash. */
   int getMaxEncodedBytes() {
     return entries.getSize() + (layout.segmentLevel() - layout.blockLevel() + 2) * Hash.SIZE;
   }
@@ -142,16 +143,27 @@ final class MemoryBlock implements MerkleFrontier.NodeListener {
     return new ByteReader(nodes.getBuffer(), nodes.getSize() - length, length).readRaw(length);
   }
 
-  /** Encodes the positions {@code [rangeStart, rangeEnd)} as a {@link StoredBlock}. */
-  void encodeRange(ByteWriter writer, long rangeStart, long rangeEnd) {
+  /**
+   * Returns the positions {@code [rangeStart, rangeEnd)} in the encoding of a {@link StoredBlock}.
+   */
+  Encodable createFrame(long rangeStart, long rangeEnd, boolean mayCompress) {
     if (encoding != null && rangeStart == start && rangeEnd == encoding.getEnd()) {
-      writer.write(encoding).writeRaw(copyStoredNodes(rangeEnd));
-      return;
+      return new StoredBlock(encoding, copyStoredNodes(rangeEnd));
     }
     int offset = getEntryOffset(rangeStart);
-    EntryBlock.writePlainHeader(writer, rangeStart, (int) (rangeEnd - rangeStart))
-        .writeRaw(entries.getBuffer(), offset, getEntryOffset(rangeEnd) - offset)
-        .writeRaw(copyStoredNodes(rangeEnd));
+    int length = getEntryOffset(rangeEnd) - offset;
+    int count = (int) (rangeEnd - rangeStart);
+    EntryBlock compressed =
+        mayCompress
+            ? EntryBlock.tryCompress(rangeStart, count, entries.getBuffer(), offset, length)
+            : null;
+    if (compressed != null) {
+      return new StoredBlock(compressed, copyStoredNodes(rangeEnd));
+    }
+    return writer ->
+        EntryBlock.writePlainHeader(writer, rangeStart, count)
+            .writeRaw(entries.getBuffer(), offset, length)
+            .writeRaw(copyStoredNodes(rangeEnd));
   }
 
   private int getEntryOffset(long position) {

@@ -5,6 +5,7 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
+import io.kestrel.storage.disk.DiskLoad;
 import io.kestrel.storage.disk.FileNames;
 import io.kestrel.storage.disk.Frames;
 import io.kestrel.storage.disk.RecordFile;
@@ -50,6 +51,7 @@ final class SegmentFiles implements AutoCloseable {
 
   private final Directory directory;
   private final SegmentLayout layout;
+  private final DiskLoad diskLoad;
   private final NavigableMap<Long, SegmentFile> filesByStart = new ConcurrentSkipListMap<>();
   private final LruCache<SegmentFile, SegmentIndex> sealedIndexes =
       new LruCache<>(MAX_CACHED_INDEXES);
@@ -69,7 +71,8 @@ final class SegmentFiles implements AutoCloseable {
   private final AtomicInteger quarantineCount = new AtomicInteger();
 
   /** Reads the partial files; sealed files are only listed, so the time hardly grows with them. */
-  SegmentFiles(Directory directory, SegmentLayout layout) {
+  SegmentFiles(Directory directory, SegmentLayout layout, DiskLoad diskLoad) {
+    this.diskLoad = diskLoad;
     this.directory = directory;
     this.layout = layout;
     SegmentFile.listSealedFiles(directory).forEach(file -> filesByStart.put(file.start(), file));
@@ -289,7 +292,7 @@ final class SegmentFiles implements AutoCloseable {
     long segmentEnd = layout.getSegmentEnd(position);
     long end =
         writer.appendBlocks(
-            blocks, nextStart == null ? segmentEnd : Math.min(segmentEnd, nextStart));
+            blocks, nextStart == null ? segmentEnd : Math.min(segmentEnd, nextStart), diskLoad);
     publishFile(writer);
     return end;
   }

@@ -69,7 +69,7 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     this.layout = layout;
     recentEntries = new RecentEntries(layout, recentBytes);
     hasher = new EntryHasher(recentEntries, layout, threads);
-    files = new SegmentFiles(directory, layout);
+    files = new SegmentFiles(directory, layout, threads.diskLoad());
     pinnedNodes = new PinnedNodes(directory);
     writeQueue = threads.createQueue("entries");
     replicaThread = threads.replicaThread();

@@ -1,10 +1,10 @@
 package io.kestrel.storage.entries;
 
 import io.kestrel.protocol.codec.ByteReader;
-import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
+import io.kestrel.storage.disk.DiskLoad;
 import io.kestrel.storage.disk.Frames;
 import io.kestrel.storage.disk.RecordFile;
 import java.util.ArrayList;
@@ -15,12 +15,7 @@ final class SegmentWriter implements AutoCloseable {
   /** A backlog is written in longer steps, since each waits for the disk. */
   private static final int MAX_WRITE_BYTES = 3 * DiskFile.WRITEBACK_BYTES;
 
-  private record BlockRange(MemoryBlock block, long start, long end) implements Encodable {
-    @Override
-    public void encode(ByteWriter writer) {
-      block.encodeRange(writer, start, end);
-    }
-  }
+  private record BlockRange(MemoryBlock block, long end) {}
 
   private final long start;
   private final SegmentIndex index;
@@ -49,7 +44,8 @@ final class SegmentWriter implements AutoCloseable {
    * Appends the positions of consecutive {@code blocks} from the end of the file, in one write of
    * bounded size that stops at {@code maxEnd}. Returns the new end.
    */
-  long appendBlocks(Iterable<MemoryBlock> blocks, long maxEnd) {
+  long appendBlocks(Iterable<MemoryBlock> blocks, long maxEnd, DiskLoad diskLoad) {
+    List<Encodable> frames = new ArrayList<>();
     List<BlockRange> ranges = new ArrayList<>();
     long position = end;
     int sizeBytes = 0;
@@ -57,11 +53,13 @@ final class SegmentWriter implements AutoCloseable {
       if (position == maxEnd || sizeBytes >= MAX_WRITE_BYTES) {
         break;
       }
-      ranges.add(new BlockRange(block, position, Math.min(block.getEnd(), maxEnd)));
+      ranges.add(new BlockRange(block, Math.min(block.getEnd(), maxEnd)));
+      frames.add(block.createFrame(position, ranges.getLast().end(), diskLoad.isSaturated()));
       position = ranges.getLast().end();
       sizeBytes += Frames.HEADER_BYTES + block.getMaxEncodedBytes();
     }
-    long[] endOffsets = file.appendAll(ranges, sizeBytes);
+    int expectedBytes = sizeBytes;
+    long[] endOffsets = diskLoad.measureWrite(() -> file.appendAll(frames, expectedBytes));
     for (int rangeIndex = 0; rangeIndex < endOffsets.length; rangeIndex++) {
       BlockRange range = ranges.get(rangeIndex);
       index.addBlock(

@@ -6,7 +6,8 @@ import io.kestrel.protocol.codec.ByteReader;
 enum FrameType {
   RECORD,
   SYNC_MARKER,
-  ACKNOWLEDGED_DAMAGE;
+  ACKNOWLEDGED_DAMAGE,
+  COMPRESSED_RECORD;
 
   static FrameType decode(ByteReader reader) {
     return reader.readEnum(values());

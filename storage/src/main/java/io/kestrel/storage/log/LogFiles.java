@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Creates, recycles and reads the log's files. A sync that overwrites allocated blocks needs no
  * file system journal commit, so each file is written in full before use: with zeros, or by its
- * previous use. Thread-safe.
+ * previous use. Only a saturated disk gets no zeros, which would double the log's writes.
+ * Thread-safe.
  */
 final class LogFiles {
   static final String LOG_SUFFIX = ".log";
@@ -48,10 +49,13 @@ final class LogFiles {
     return directory.openForWriting(getFileName(sequence));
   }
 
-  /** Durably creates the file of {@code sequence}, with its header, unless that is done already. */
-  void prepareFile(long sequence) {
+  /**
+   * Durably creates the file of {@code sequence}, with its header, unless that is done already.
+   * With {@code isSparse}, a new file gets its size without zeros being written.
+   */
+  void prepareFile(long sequence, boolean isSparse) {
     if (sequence > lastPreparedSequence) {
-      createFile(sequence);
+      createFile(sequence, isSparse);
     }
   }
 
@@ -114,9 +118,7 @@ final class LogFiles {
       int offset = LogAddress.getFileOffset(address);
       ByteReader body =
           Frames.read(file, offset, FileLog.MAX_RECORD_BYTES + 1, header.getChecksumSeed(offset));
-      return body == null || FrameType.decode(body) != FrameType.RECORD
-          ? null
-          : body.readRaw(body.getRemaining());
+      return body == null ? null : RecordCodec.decodeRecord(FrameType.decode(body), body);
     }
   }
 
@@ -128,13 +130,16 @@ final class LogFiles {
     directory.sync();
   }
 
-  private synchronized void createFile(long sequence) {
+  private synchronized void createFile(long sequence, boolean isSparse) {
     if (sequence <= lastPreparedSequence) {
       return;
     }
     String name = selectFreeFile(sequence);
     freeFileNames.remove();
     try (DiskFile file = directory.openForWriting(name)) {
+      if (isSparse && file.getSize() < fileBytes) {
+        file.write(fileBytes - 1, ZEROS, 1);
+      }
       fillWithZeros(file, fileBytes);
       file.write(0, new LogFileHeader(random.nextLong()).encodeFrame(sequence));
       file.sync();

@@ -2,6 +2,7 @@ package io.kestrel.storage.log;
 
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.storage.disk.DiskFile;
+import io.kestrel.storage.disk.DiskLoad;
 import io.kestrel.storage.disk.Frames;
 import io.kestrel.storage.disk.WriteQueue;
 import java.io.IOException;
@@ -16,6 +17,7 @@ final class LogWriter implements AutoCloseable {
   private record OpenFile(long sequence, DiskFile file, LogFileHeader header) {}
 
   private final LogFiles files;
+  private final DiskLoad diskLoad;
 
   /** Prepares and frees files, so that no sync waits for that. */
   private final WriteQueue maintenanceQueue;
@@ -27,7 +29,8 @@ final class LogWriter implements AutoCloseable {
 
   private long firstRetainedSequence;
 
-  LogWriter(LogFiles files, WriteQueue maintenanceQueue) {
+  LogWriter(LogFiles files, WriteQueue maintenanceQueue, DiskLoad diskLoad) {
+    this.diskLoad = diskLoad;
     this.files = files;
     this.maintenanceQueue = maintenanceQueue;
   }
@@ -43,7 +46,7 @@ final class LogWriter implements AutoCloseable {
     }
     target.file.write(fileOffset, group.frames());
 
-    prepareNextFile(target.sequence + 1, fileOffset);
+    prepareNextFile(target.sequence + 1, fileOffset + group.frames().getSize());
   }
 
   /** Allocates the next file in steps while the current one fills, so the disk sees no burst. */
@@ -53,10 +56,11 @@ final class LogWriter implements AutoCloseable {
     long progress = sequence * (STEP_COUNT + 1) + step;
     if (step > 0 && progress > preparationProgress) {
       preparationProgress = progress;
-      maintenanceQueue.submit(
-          step == STEP_COUNT
-              ? () -> files.prepareFile(sequence)
-              : () -> files.allocateFile(sequence, step * stepBytes));
+      if (step == STEP_COUNT) {
+        maintenanceQueue.submit(() -> files.prepareFile(sequence, diskLoad.isSaturated()));
+      } else if (!diskLoad.isSaturated()) {
+        maintenanceQueue.submit(() -> files.allocateFile(sequence, step * stepBytes));
+      }
     }
   }
 
@@ -92,7 +96,7 @@ final class LogWriter implements AutoCloseable {
       return currentFile;
     }
     closeCurrentFile();
-    files.prepareFile(sequence);
+    files.prepareFile(sequence, diskLoad.isSaturated());
     DiskFile file = files.openForWriting(sequence);
     LogFileHeader header = LogFiles.readHeader(file, sequence);
     if (header == null) {

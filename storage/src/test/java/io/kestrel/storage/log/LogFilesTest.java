@@ -20,14 +20,14 @@ class LogFilesTest {
   @Test
   void reusesNoPrunedFileBeforeItsRenameIsDurable(@TempDir Path path) {
     Directory directory = interceptSyncs(new FileSystemDirectory(path));
-    new LogFiles(directory, FILE_BYTES, new Random(1)).prepareFile(1);
+    new LogFiles(directory, FILE_BYTES, new Random(1)).prepareFile(1, /* isSparse= */ false);
     String prunedName = LogFiles.getFileName(1);
     byte[] prunedContent = directory.readFile(prunedName);
     // A crash has left a free file with the name that the pruned file gets.
     String freeName = prunedName.replace(LogFiles.LOG_SUFFIX, ".free");
     directory.openForWriting(freeName).close();
     LogFiles files = new LogFiles(directory, FILE_BYTES, new Random(2));
-    tasksBeforeSync.add(() -> files.prepareFile(2));
+    tasksBeforeSync.add(() -> files.prepareFile(2, /* isSparse= */ false));
 
     files.freeFilesBelow(2);
 
