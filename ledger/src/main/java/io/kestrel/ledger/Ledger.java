@@ -64,6 +64,7 @@ public final class Ledger {
   private long size;
   private long membershipVersion;
   private int cutExpiryCount;
+  private boolean hasExpiryBacklog;
 
   /** The origin of the current cut's last command. Only a command makes a topology change due. */
   private @Nullable EntryOrigin lastCommandOrigin;
@@ -165,6 +166,7 @@ public final class Ledger {
 
   /** Ends a cut. Returns true if the set of clusters changed, which ends the network epoch. */
   public boolean finishCut() {
+    hasExpiryBacklog = cutExpiryCount == MAX_EXPIRIES_PER_CUT;
     cutExpiryCount = 0;
     EntryOrigin origin = lastCommandOrigin;
     lastCommandOrigin = null;
@@ -571,6 +573,11 @@ public final class Ledger {
 
   void appendCreditCopies() {
     size = transfers.appendCreditCopies(size);
+  }
+
+  /** Returns whether the last cut reached its limit of expiries. This is no part of the state. */
+  public boolean hasExpiryBacklog() {
+    return hasExpiryBacklog;
   }
 
   /**

@@ -133,7 +133,7 @@ public final class BatchBuilder {
     }
     if (getOldestRecordNanos(chain) != Long.MAX_VALUE
         || epochChanges.isDue(chain)
-        || readBarriers.isDue(chain)) {
+        || isBarrierDue(chain)) {
       boolean awaitsCut = followingCuts && !acceptanceGate.hasVotedFor(plan.merge().acceptedCut());
       Chain coordinator = chains.findChain(plan.merge().acceptedCut().clusterId());
       return lastBuildNanos + (awaitsCut ? pacer.getCutTimeoutNanos(coordinator) : intervalNanos);
@@ -162,6 +162,12 @@ public final class BatchBuilder {
     return plan.merge().acceptedCut().equals(chain.getTip().header().merge().acceptedCut())
         ? heartbeatNanos
         : getFullImportIntervalNanos();
+  }
+
+  /** A cut expires a bounded number of reservations, so a backlog of them needs prompt cuts too. */
+  private boolean isBarrierDue(Chain chain) {
+    return readBarriers.isDue(chain)
+        || (ledger.hasExpiryBacklog() && chains.isCoordinating() && !executor.isOwnChainOverdue());
   }
 
   /** Returns the child of the tip, or null if it cannot be built yet. */
@@ -213,7 +219,7 @@ public final class BatchBuilder {
             importRules.listImportHashes(parent, plan.imports(), plan.merge()),
             epochEnd.proofs(),
             !executor.hasTermHistory(),
-            executor.hasTermHistory() && readBarriers.isDue(chain));
+            executor.hasTermHistory() && isBarrierDue(chain));
     Batch batch =
         Batch.create(
             payload.toBytes(),

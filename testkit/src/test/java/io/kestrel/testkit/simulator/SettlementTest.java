@@ -87,6 +87,37 @@ class SettlementTest {
         ResultCode.RESERVATION_NOT_OPEN);
   }
 
+  @Test
+  void idleNetworkExpiresABacklogFasterThanItsHeartbeats() {
+    Instant deadline = getTimeIn(4);
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+    // Each of ten accounts reserves its whole credit limit.
+    for (int index = 0; index < 10_000; index++) {
+      int bankId = index % 5;
+      int currencyIndex = index % 2;
+      Transfer payment =
+          new Transfer(
+              createId(),
+              SettlementTraffic.getAccount(bankId, currencyIndex),
+              SettlementTraffic.getAccount(bankId + 1, currencyIndex),
+              1,
+              currencyIndex == 0 ? "EUR" : "SGD",
+              NO_REFERENCE);
+      outcomes.add(getBank(bankId).createReservation(payment, deadline));
+    }
+    outcomes.forEach(this::await);
+    var ledger = simulation.getReplicas().getLast().getReplica().getLedger();
+    simulation.runUntilVotersAreCurrent(TIMEOUT);
+    long startSize = ledger.getSize();
+
+    simulation.runUntil("the first expiry", () -> ledger.getSize() > startSize + 1_000, TIMEOUT);
+    simulation.runFor(Duration.ofMillis(1_500));
+
+    assertThat(ledger.getSize()).isGreaterThanOrEqualTo(startSize + 10_000);
+    assertThat(await(getBank(PAYER).getBalance(getAccount(PAYER))).value().getAvailableAmount())
+        .isZero();
+  }
+
   /** Region 0 coordinates, so no other region's time follows its batch before that executes. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
