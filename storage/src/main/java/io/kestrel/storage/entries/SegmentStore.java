@@ -215,8 +215,8 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
   }
 
   /**
-   * Execution stores blocks uncompressed. Their first copy compresses them, and later ones keep
-   * that.
+   * Execution usually stores blocks uncompressed. Their first copy compresses them, and later ones
+   * keep that.
    */
   @Override
   public EntryBlocks readCompressedEntries(PositionRange range, int maxBytes) {
