@@ -259,6 +259,8 @@ final class HostRun implements AutoCloseable {
         delayErrorMicros,
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO),
         ManagementFactory.getGarbageCollectorMXBeans().stream()
+            // A concurrent collector reports its cycles and its pauses separately.
+            .filter(bean -> !bean.getName().endsWith("Cycles"))
             .mapToLong(GarbageCollectorMXBean::getCollectionTime)
             .sum());
   }
