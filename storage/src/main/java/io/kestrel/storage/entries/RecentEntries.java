@@ -151,11 +151,12 @@ final class RecentEntries {
 
   private void evictBlocks() {
     while (writtenBytes > retainedBytes
-        && (isOverBudget() || !isInRecentCut(blocksByStart.firstKey()))) {
+        && (exceedsBudget(writtenBytes + unwrittenBytes)
+            || !isInRecentCut(blocksByStart.firstKey()))) {
       MemoryBlock evicted = blocksByStart.pollFirstEntry().getValue();
       lastFoundBlock = null;
       writtenBytes -= evicted.getSizeBytes();
-      if (!isOverBudget() && !evicted.isOversized()) {
+      if (!exceedsBudget(writtenBytes + unwrittenBytes + spareBytes) && !evicted.isOversized()) {
         spareBlocks.add(evicted);
         spareBytes += evicted.getSizeBytes();
       }
@@ -175,8 +176,8 @@ final class RecentEntries {
     return position >= recentCutEnds.getFirst() && position < recentCutEnds.getLast();
   }
 
-  private boolean isOverBudget() {
-    return writtenBytes + unwrittenBytes + spareBytes > (long) retainedBytes + MAX_UNWRITTEN_BYTES;
+  private boolean exceedsBudget(long sizeBytes) {
+    return sizeBytes > (long) retainedBytes + MAX_UNWRITTEN_BYTES;
   }
 
   synchronized long getSize() {
