@@ -10,6 +10,6 @@ The staggered start of a run made the second case likelier. It compared the ledg
 **Fix.** Each store reports a backlog below its limit. Execution then pauses between two cuts, while the replica keeps voting, and the unexecuted batches throttle its banks as any other ordering delay does.
 The pause causes neither a complaint about the coordinator nor the installation of a snapshot. During a backlog of the log, the replica also drops agreement and exchange messages, and repairs the gap afterwards.
 
-**What can still wait for the disk.** A replay and the installation of a snapshot; a single cut of over 260,000 entries; and reading a payload from the log, once 48 MiB of batches are unexecuted.
+**What can still wait for the disk.** A replay and the installation of a snapshot; a single cut of over 130,000 entries; the buffered append of a configuration proof; and reading a payload from the log, once 48 MiB of batches are unexecuted.
 
 **Tests.** `WriteBacklogTest`, `StoreBacklogTest` and `StaggeredStartTest.startsIfTheLedgerPassesItsShareBetweenTwoCalls`.

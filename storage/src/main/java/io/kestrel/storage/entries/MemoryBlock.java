@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * it is closed and hashed until it is reset.
  */
 final class MemoryBlock implements MerkleFrontier.NodeListener {
-  private static final int EXPECTED_ENTRY_BYTES = 192;
+  private static final int EXPECTED_ENTRY_BYTES = 112;
 
   private final SegmentLayout layout;
 

@@ -35,8 +35,11 @@ import org.jspecify.annotations.Nullable;
  * neither holds comes from {@link PinnedNodes} or is computed from its children.
  */
 public final class SegmentStore implements EntryStore, AutoCloseable {
-  /** Above this volume, an append waits for the disk. Execution pauses at half of it. */
-  private static final int MAX_UNWRITTEN_BYTES = 2 * RecentEntries.MAX_UNWRITTEN_BYTES;
+  /** Above this volume of unwritten entries, an append waits for the disk. */
+  private static final int MAX_UNWRITTEN_BYTES = RecentEntries.MAX_UNWRITTEN_BYTES;
+
+  /** Execution pauses at this volume, which leaves room for a cut of 130,000 plain transfers. */
+  private static final int BACKLOG_BYTES = 40 << 20;
 
   private final SegmentLayout layout;
   private final RecentEntries recentEntries;
@@ -143,7 +146,7 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
 
   @Override
   public boolean hasWriteBacklog() {
-    return recentEntries.getUnwrittenBytes() >= RecentEntries.MAX_UNWRITTEN_BYTES;
+    return recentEntries.getUnwrittenBytes() >= BACKLOG_BYTES;
   }
 
   @Override
