@@ -18,9 +18,11 @@ A missing, corrupt or foreign index refuses the transfer. A payment file has the
 **Cost.** A recurring amount between the same accounts needs a confirmation each time, since a single transfer has no `EndToEndId`.
 
 **Tests.** `BankMigrationTest.possibleResendUnderANewUetrNeedsAConfirmation` and `onlyANewUetrWithATxIdNeedsTheResendIndex`, `UetrOnlyResendTest`, and `payment-identity.test.ts`.
-The other tests of a bank with a history now give their client an empty index; their assertions are unchanged.
+The other tests of a bank with a history now give their client an empty index; their assertions are unchanged. The simulated `IdentityTraffic` has no pacs.008 payment of an earlier release, so its clients confirm their payments as new.
 
 ## Open
 
 From reading the code, not reproduced: a client assumes a history until f + 1 voters say that the bank started migrated, and the SDK stops asking at the first voter that denies it.
 That used to cost only look-ups. Now such a client refuses a new UETR and `TxId`, since it has no index. The SDK is affected only in an upgraded network. A fix reads the bank's signed identity before that refusal.
+
+After this change, `sdk-parity.test.ts` failed in one of two runs, on 2 busy cores. In seed 11 the TypeScript client said unknown for a cycle of claims that the gateway refused. The cause is unknown.

@@ -89,7 +89,12 @@ public final class IdentityTraffic {
             Signer.create(FastSignatureScheme.INSTANCE, simulation.getKeys().getBankKey(bankId));
         clientsByBankId.add(
             connections.stream()
-                .map(connection -> connection.openBank(bankId, 0, signer).withTimeout(TIMEOUT))
+                .map(
+                    connection ->
+                        connection
+                            .openBank(bankId, 0, signer)
+                            .withTimeout(TIMEOUT)
+                            .withConfirmedNew())
                 .toList());
       }
     }
