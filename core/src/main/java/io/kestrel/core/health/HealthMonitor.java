@@ -58,6 +58,12 @@ public final class HealthMonitor {
   /** Above this, the time of a sync is mostly that of waiting for a core. */
   private static final int MAX_COMPARED_PRESSURE_PERCENT = 50;
 
+  /**
+   * From this median, every voter has pauses and slow syncs at times, and a role would move to one
+   * that has yet to compile its code.
+   */
+  private static final int SATURATED_PRESSURE_PERCENT = 150;
+
   private final SampleWindow window;
   private final ReplicaLog log;
   private final ChainStore chains;
@@ -70,6 +76,7 @@ public final class HealthMonitor {
   private final ImpairmentTracker impairment;
   private HostProbe hostProbe = HostProbe.NONE;
   private long cpuPressurePercent;
+  private long medianPressurePercent;
   private long startNanos;
   private long sampleStartNanos;
   private long sampleCount;
@@ -176,7 +183,8 @@ public final class HealthMonitor {
     if (sampleCount == 0 || getNowNanos() - sampleStartNanos >= SAMPLE_NANOS) {
       closeSample(sample);
       cpuPressurePercent = environment.workers().sampleCpuPressurePercent();
-      pressureListener.accept(computeMedianPressurePercent());
+      medianPressurePercent = computeMedianPressurePercent();
+      pressureListener.accept(medianPressurePercent);
       updateDiagnosis();
     }
     scheduleTick();
@@ -306,7 +314,8 @@ public final class HealthMonitor {
   }
 
   private boolean isMajorityImpaired() {
-    return isSharedByMajority(peer -> peer.isImpaired(getNowNanos()));
+    return (medianPressurePercent >= SATURATED_PRESSURE_PERCENT && syncStallNanos < HUNG_SYNC_NANOS)
+        || isSharedByMajority(peer -> peer.isImpaired(getNowNanos()));
   }
 
   /** Returns whether this replica and the peers with {@code hasSymptom} are most of the voters. */

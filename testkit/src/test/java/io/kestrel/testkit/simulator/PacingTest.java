@@ -39,6 +39,20 @@ class PacingTest {
     assertThat(measureBatchesPerSecond(2)).isGreaterThanOrEqualTo(40);
   }
 
+  @Test
+  void slowSyncsMoveNoRoleInASaturatedRegion() {
+    simulation.getBanks().startTraffic(90);
+    simulation.getReplicas().forEach(replica -> replica.setCpuPressurePercent(SATURATED_PERCENT));
+    simulation.runFor(Duration.ofSeconds(3));
+    simulation.findLeader(0).setSyncDuration(Duration.ofMillis(70));
+    simulation.runFor(Duration.ofSeconds(8));
+    assertThat(simulation.getLog().getCounts()).doesNotContainKeys("drain_changed", "view_changed");
+
+    simulation.getReplicas().forEach(replica -> replica.setCpuPressurePercent(0));
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(simulation.getLog().getCounts()).containsKeys("drain_changed", "view_changed");
+  }
+
   /** First lets the interval settle. */
   private long measureBatchesPerSecond(int clusterId) {
     simulation.runFor(Duration.ofSeconds(6));
