@@ -278,6 +278,11 @@ public final class BatchBuilder {
         && (plan.urgent() || getOldestRequestNanos(chain) != Long.MAX_VALUE);
   }
 
+  boolean hasUnexecutedRecords(Chain chain) {
+    return chain.getLastLink().getLastLedgerHeight()
+        > executor.getExecutedHeight(chain.getClusterId());
+  }
+
   /** Returns the longest time for which a correct leader delays work after its previous batch. */
   long getMaxDelayNanos() {
     // The leader's interval, or that of the cuts which it follows, may exceed this replica's.

@@ -439,11 +439,19 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     }
   }
 
+  /**
+   * A silent leader relays neither cuts nor requests, so its followers may see no work. They also
+   * expect a proposal while the chain has unexecuted records, which at worst costs a status query.
+   */
   private void expectProposal(Chain chain) {
+    if (proposalDueNanos != Long.MAX_VALUE) {
+      return;
+    }
     long nowNanos = scheduler.getMonotonicNanos();
-    if (proposalDueNanos == Long.MAX_VALUE
-        && nowNanos - chain.getLastLink().getArrivalNanos() >= builder.getMaxDelayNanos()
-        && builder.hasWork(chain)) {
+    long latestNanos = chain.getLastLink().getArrivalNanos() + builder.getMaxDelayNanos();
+    if (builder.hasUnexecutedRecords(chain)) {
+      proposalDueNanos = Math.max(nowNanos, latestNanos);
+    } else if (nowNanos >= latestNanos && builder.hasWork(chain)) {
       proposalDueNanos = nowNanos;
     }
   }
