@@ -108,9 +108,9 @@ final class RootChecker {
     }
   }
 
-  private void recordNode(int level, long index, byte[] hash) {
+  private void recordNode(int level, long index, byte[] buffer, int offset) {
     if (level == SEGMENT_LEVEL) {
-      segmentRoots.add((int) index, Hash.fromBytes(hash.clone()));
+      segmentRoots.add((int) index, Hash.copyFrom(buffer, offset));
     }
   }
 

@@ -23,6 +23,13 @@ public final class Hash extends FixedBytes implements Comparable<Hash> {
     return new Hash(bytes.clone());
   }
 
+  /** Copies the hash at {@code offset} in {@code buffer}. */
+  public static Hash copyFrom(byte[] buffer, int offset) {
+    byte[] bytes = new byte[SIZE];
+    System.arraycopy(buffer, offset, bytes, 0, SIZE);
+    return new Hash(bytes);
+  }
+
   public static Hash parseHex(String hex) {
     return new Hash(HexFormat.of().parseHex(hex));
   }

@@ -5,9 +5,6 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Hash;
-import io.kestrel.protocol.crypto.Sha256;
-import java.security.MessageDigest;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class MerkleFrontier implements Encodable, MerkleNodeSource {
   /** Receives the nodes that an append completes, from the leaf upward. */
   public interface NodeListener {
-    /** The {@code hash} array is reused after the call. */
-    void onNode(int level, long index, byte[] hash);
+    /** The hash is at {@code offset} in {@code buffer}, which is reused after the call. */
+    void onNode(int level, long index, byte[] buffer, int offset);
   }
 
   /** Receives the nodes of a frontier. */
@@ -26,11 +23,11 @@ public final class MerkleFrontier implements Encodable, MerkleNodeSource {
     void visitNode(int level, long index, Hash hash);
   }
 
-  private static final NodeListener NO_LISTENER = (level, index, hash) -> {};
+  private static final NodeListener NO_LISTENER = (level, index, buffer, offset) -> {};
 
-  private final MessageDigest digest = Sha256.createDigest();
-  private final byte[] nodesByLevel = new byte[Long.SIZE * Hash.SIZE];
-  private final byte[] currentNode = new byte[Hash.SIZE];
+  /** For each level, the input of the next parent. Its left child is the frontier's node. */
+  private final byte[] inputs = new byte[Long.SIZE * NodeHasher.INTERIOR_INPUT_BYTES];
+
   private long size;
 
   /** Creates the frontier of the empty tree. */
@@ -44,7 +41,7 @@ public final class MerkleFrontier implements Encodable, MerkleNodeSource {
       if (frontier.hasNode(level)) {
         source
             .getNode(level, (size >>> level) - 1)
-            .copyTo(frontier.nodesByLevel, level * Hash.SIZE);
+            .copyTo(frontier.inputs, getLeftOffset(level));
       }
     }
     return frontier;
@@ -61,7 +58,7 @@ public final class MerkleFrontier implements Encodable, MerkleNodeSource {
     writer.writeLong(size);
     for (int level = 0; level < Long.SIZE; level++) {
       if (hasNode(level)) {
-        writer.writeRaw(nodesByLevel, level * Hash.SIZE, Hash.SIZE);
+        writer.writeRaw(inputs, getLeftOffset(level), Hash.SIZE);
       }
     }
   }
@@ -76,23 +73,16 @@ public final class MerkleFrontier implements Encodable, MerkleNodeSource {
 
   /** Appends one entry without allocating. */
   public void append(byte[] buffer, int offset, int length, NodeListener listener) {
-    MerkleHashes.hashLeaf(digest, buffer, offset, length, currentNode);
-    listener.onNode(0, size, currentNode);
-    int level = 0;
-    while (hasNode(level)) {
-      MerkleHashes.hashChildren(digest, nodesByLevel, level * Hash.SIZE, currentNode);
-      level++;
-      listener.onNode(level, size >>> level, currentNode);
-    }
-    System.arraycopy(currentNode, 0, nodesByLevel, level * Hash.SIZE, Hash.SIZE);
-    size++;
+    NodeHasher hasher = NodeHasher.getForCurrentThread();
+    hasher.hashLeaf(buffer, offset, length, inputs, getNextOffset(0));
+    completeParents(hasher, 0, listener);
   }
 
   /** Appends the entries of {@code subtree}, whose largest node must be aligned at this size. */
   public void appendSubtree(MerkleFrontier subtree) {
     for (int level = Long.SIZE - 1; level >= 0; level--) {
       if (subtree.hasNode(level)) {
-        appendNode(level, Hash.fromBytes(subtree.copyNode(level)));
+        appendNode(level, subtree.copyNode(level));
       }
     }
   }
@@ -101,13 +91,22 @@ public final class MerkleFrontier implements Encodable, MerkleNodeSource {
   public void appendNode(int level, Hash root) {
     InvariantViolation.check(
         Long.numberOfTrailingZeros(size) >= level, "the subtree is not aligned");
-    root.copyTo(currentNode, 0);
-    int parentLevel = level;
-    for (; hasNode(parentLevel); parentLevel++) {
-      MerkleHashes.hashChildren(digest, nodesByLevel, parentLevel * Hash.SIZE, currentNode);
+    root.copyTo(inputs, getNextOffset(level));
+    completeParents(NodeHasher.getForCurrentThread(), level, NO_LISTENER);
+  }
+
+  /** Appends the node that has been written at {@code getNextOffset(firstLevel)}. */
+  private void completeParents(NodeHasher hasher, int firstLevel, NodeListener listener) {
+    for (int level = firstLevel; ; level++) {
+      listener.onNode(level, size >>> level, inputs, getNextOffset(level));
+      if (!hasNode(level)) {
+        break;
+      }
+      int inputOffset = level * NodeHasher.INTERIOR_INPUT_BYTES;
+      inputs[inputOffset] = NodeHasher.INTERIOR_PREFIX;
+      hasher.hashInterior(inputs, inputOffset, getNextOffset(level + 1));
     }
-    System.arraycopy(currentNode, 0, nodesByLevel, parentLevel * Hash.SIZE, Hash.SIZE);
-    size += 1L << level;
+    size += 1L << firstLevel;
   }
 
   public long getSize() {
@@ -119,13 +118,13 @@ public final class MerkleFrontier implements Encodable, MerkleNodeSource {
       return MerkleHashes.EMPTY_ROOT;
     }
     int lowestLevel = Long.numberOfTrailingZeros(size);
-    byte[] root = copyNode(lowestLevel);
+    Hash root = copyNode(lowestLevel);
     for (int level = lowestLevel + 1; level < Long.SIZE; level++) {
       if (hasNode(level)) {
-        MerkleHashes.hashChildren(Sha256.getThreadDigest(), nodesByLevel, level * Hash.SIZE, root);
+        root = MerkleHashes.hashChildren(copyNode(level), root);
       }
     }
-    return Hash.fromBytes(root);
+    return root;
   }
 
   public TreeHead getTreeHead() {
@@ -134,7 +133,7 @@ public final class MerkleFrontier implements Encodable, MerkleNodeSource {
 
   /** Returns the given node if it is part of the frontier, or null. */
   public @Nullable Hash findNode(int level, long index) {
-    return hasNode(level) && index == (size >>> level) - 1 ? Hash.fromBytes(copyNode(level)) : null;
+    return hasNode(level) && index == (size >>> level) - 1 ? copyNode(level) : null;
   }
 
   @Override
@@ -150,7 +149,7 @@ public final class MerkleFrontier implements Encodable, MerkleNodeSource {
   public void forEachNode(NodeVisitor visitor) {
     for (int level = 0; level < Long.SIZE; level++) {
       if (hasNode(level)) {
-        visitor.visitNode(level, (size >>> level) - 1, Hash.fromBytes(copyNode(level)));
+        visitor.visitNode(level, (size >>> level) - 1, copyNode(level));
       }
     }
   }
@@ -158,7 +157,7 @@ public final class MerkleFrontier implements Encodable, MerkleNodeSource {
   public MerkleFrontier copy() {
     MerkleFrontier copy = new MerkleFrontier();
     copy.size = size;
-    System.arraycopy(nodesByLevel, 0, copy.nodesByLevel, 0, nodesByLevel.length);
+    System.arraycopy(inputs, 0, copy.inputs, 0, inputs.length);
     return copy;
   }
 
@@ -166,7 +165,16 @@ public final class MerkleFrontier implements Encodable, MerkleNodeSource {
     return ((size >>> level) & 1) == 1;
   }
 
-  private byte[] copyNode(int level) {
-    return Arrays.copyOfRange(nodesByLevel, level * Hash.SIZE, (level + 1) * Hash.SIZE);
+  private Hash copyNode(int level) {
+    return Hash.copyFrom(inputs, getLeftOffset(level));
+  }
+
+  /** Returns the offset in {@link #inputs} of the next node that is completed at {@code level}. */
+  private int getNextOffset(int level) {
+    return getLeftOffset(level) + (int) ((size >>> level) & 1) * Hash.SIZE;
+  }
+
+  private static int getLeftOffset(int level) {
+    return level * NodeHasher.INTERIOR_INPUT_BYTES + NodeHasher.LEFT_OFFSET;
   }
 }

@@ -1,5 +1,8 @@
 package io.kestrel.protocol.merkle;
 
+import java.util.Random;
+import java.security.MessageDigest;
+import io.kestrel.protocol.crypto.Sha256;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -38,10 +41,21 @@ class MerkleTreeTest {
           entry,
           0,
           entry.length,
-          (level, index, hash) ->
-              assertThat(hash).isEqualTo(reference.getNode(level, index).toBytes()));
+          (level, index, buffer, offset) ->
+              assertThat(Hash.copyFrom(buffer, offset)).isEqualTo(reference.getNode(level, index)));
       assertThat(copy.getTreeHead()).isEqualTo(expected);
       frontier = ByteReader.decode(frontier.toBytes(), MerkleFrontier::decode);
+    }
+  }
+
+  @Test
+  void hashesLeavesOfEveryLengthWithTheirPrefix() {
+    for (int length = 0; length <= 1_100; length++) {
+      byte[] entry = new byte[length];
+      new Random(length).nextBytes(entry);
+      MessageDigest digest = Sha256.createDigest();
+      digest.update((byte) 0);
+      assertThat(MerkleHashes.hashLeaf(entry).toBytes()).isEqualTo(digest.digest(entry));
     }
   }
 

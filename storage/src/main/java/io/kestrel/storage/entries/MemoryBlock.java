@@ -79,9 +79,9 @@ final class MemoryBlock implements MerkleFrontier.NodeListener {
   }
 
   @Override
-  public void onNode(int level, long index, byte[] hash) {
+  public void onNode(int level, long index, byte[] buffer, int offset) {
     if (level <= layout.segmentLevel()) {
-      nodes.writeRaw(hash);
+      nodes.writeRaw(buffer, offset, Hash.SIZE);
     }
   }
 
@@ -131,7 +131,7 @@ final class MemoryBlock implements MerkleFrontier.NodeListener {
   /** Returns a node, at most of the segment level, whose last entry is in this block. */
   Hash getNode(int level, long index) {
     int offset = layout.getNodeIndex(0, start, level, index) * Hash.SIZE;
-    return Hash.decode(new ByteReader(nodes.getBuffer(), offset, Hash.SIZE));
+    return Hash.copyFrom(nodes.getBuffer(), offset);
   }
 
   /** Returns the nodes of the block level and above that the entries below {@code end} complete. */

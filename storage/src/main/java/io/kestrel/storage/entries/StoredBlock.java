@@ -41,9 +41,9 @@ final class StoredBlock implements Encodable {
   static byte[] computeNodes(SegmentLayout layout, PackedEntries entries, MerkleFrontier frontier) {
     ByteWriter nodes = new ByteWriter(2 * Hash.SIZE);
     MerkleFrontier.NodeListener listener =
-        (level, _, hash) -> {
+        (level, _, hashes, hashOffset) -> {
           if (level >= layout.blockLevel() && level <= layout.segmentLevel()) {
-            nodes.writeRaw(hash);
+            nodes.writeRaw(hashes, hashOffset, Hash.SIZE);
           }
         };
     entries.visitEntries(

@@ -58,9 +58,9 @@ class SealedSegmentTest {
           entry,
           0,
           entry.length,
-          (level, index, hash) -> {
+          (level, index, buffer, offset) -> {
             if (level <= LAYOUT.segmentLevel()) {
-              assertThat(reader.getNode(level, index).toBytes()).isEqualTo(hash);
+              assertThat(reader.getNode(level, index).toBytes()).isEqualTo(Hash.copyFrom(buffer, offset).toBytes());
             }
           });
     }

@@ -246,10 +246,10 @@ public final class WriteOnceEntryStore implements EntryStore {
   }
 
   /** The nodes of a block follow its entries, so that a recovery would not have to hash them. */
-  private void storeNode(int level, long index, byte[] hash) {
+  private void storeNode(int level, long index, byte[] buffer, int offset) {
     if (level >= BLOCK_LEVEL) {
-      upperNodes.put(new NodeId(level, index), Hash.fromBytes(hash.clone()));
-      openBlock.writeRaw(hash);
+      upperNodes.put(new NodeId(level, index), Hash.copyFrom(buffer, offset));
+      openBlock.writeRaw(buffer, offset, Hash.SIZE);
     }
   }
 

@@ -469,10 +469,10 @@ class DivergenceTest {
           expected,
           0,
           expected.length,
-          (level, index, hash) ->
+          (level, index, buffer, offset) ->
               assertThat(store.getNode(level, index))
                   .as("stored node")
-                  .isEqualTo(Hash.fromBytes(hash.clone())));
+                  .isEqualTo(Hash.copyFrom(buffer, offset)));
     }
   }
 
