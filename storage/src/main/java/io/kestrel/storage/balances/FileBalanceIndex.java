@@ -230,6 +230,7 @@ public final class FileBalanceIndex implements BalanceIndex, AutoCloseable {
           addPosting(file, index);
         }
       }
+      file.writeFrames();
       indexedSize = firstPosition + page.size();
     } catch (SampleFile.DamagedSampleException _) {
       isDamaged = true;

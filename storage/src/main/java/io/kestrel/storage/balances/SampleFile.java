@@ -49,13 +49,23 @@ final class SampleFile implements AutoCloseable {
   /** Has number 0, precedes every list, and is not stored. */
   private static final Node SENTINEL = new Node(VERSION, Entry.NO_POSITION, 0, 0, 0, 0);
 
+  /** A busy account's next append finds its two frames among this many. */
+  private static final int RECENT_FRAME_COUNT = 4_096;
+
   private final DiskFile file;
+
+  /** The newest appended frames, by their index in the file modulo the count. */
+  private final byte[] recentFrames = new byte[RECENT_FRAME_COUNT * FRAME_BYTES];
+
+  private final ByteWriter unwrittenFrames = new ByteWriter();
+  private final long initialSampleCount;
   private long sampleCount;
 
   /** Takes ownership of {@code file}, and drops all but its first {@code sampleCount} samples. */
   SampleFile(DiskFile file, long sampleCount) {
     this.file = file;
     this.sampleCount = sampleCount;
+    initialSampleCount = sampleCount;
     file.truncate(sampleCount * FRAME_BYTES);
   }
 
@@ -63,10 +73,13 @@ final class SampleFile implements AutoCloseable {
     return sampleCount;
   }
 
-  /** Extends the list that ends at {@code lastNumber}, and returns the new sample's number. */
+  /**
+   * Extends the list that ends at {@code lastNumber}, and returns the new sample's number. {@link
+   * #writeFrames} must precede the next search or sync.
+   */
   long appendSample(long lastNumber, BalanceIndex.Sample sample) throws DamagedSampleException {
-    Node last = readNode(lastNumber);
-    Node target = readNode(last.jumpNumber());
+    Node last = readRecentNode(lastNumber);
+    Node target = readRecentNode(last.jumpNumber());
     boolean mergesJumps = last.jumpLength() == target.jumpLength();
     long number =
         appendNode(
@@ -85,11 +98,29 @@ final class SampleFile implements AutoCloseable {
 
   private long appendNode(Node node) {
     long offset = sampleCount * FRAME_BYTES;
-    file.write(offset, Frames.encode(offset, node));
-    if (offset % DiskFile.WRITEBACK_BYTES < FRAME_BYTES) {
-      file.startWriteback();
+    int bufferOffset = unwrittenFrames.getSize();
+    Frames.append(unwrittenFrames, node);
+    byte[] buffer = unwrittenFrames.getBuffer();
+    Frames.writeChecksum(buffer, bufferOffset, offset);
+    System.arraycopy(
+        buffer, bufferOffset, recentFrames, (int) (offset % recentFrames.length), FRAME_BYTES);
+    sampleCount++;
+    if (unwrittenFrames.getSize() == recentFrames.length) {
+      writeFrames();
     }
-    return ++sampleCount;
+    return sampleCount;
+  }
+
+  /** Writes the appended frames with one system call. */
+  void writeFrames() {
+    if (unwrittenFrames.getSize() > 0) {
+      long endOffset = sampleCount * FRAME_BYTES;
+      file.write(endOffset - unwrittenFrames.getSize(), unwrittenFrames);
+      if (endOffset % DiskFile.WRITEBACK_BYTES < unwrittenFrames.getSize()) {
+        file.startWriteback();
+      }
+      unwrittenFrames.reset();
+    }
   }
 
   /**
@@ -125,12 +156,21 @@ final class SampleFile implements AutoCloseable {
     file.close();
   }
 
+  private Node readRecentNode(long number) throws DamagedSampleException {
+    return number > Math.max(initialSampleCount, sampleCount - RECENT_FRAME_COUNT)
+        ? decodeNode(number, recentFrames, (int) ((number - 1) % RECENT_FRAME_COUNT) * FRAME_BYTES)
+        : readNode(number);
+  }
+
   private Node readNode(long number) throws DamagedSampleException {
-    if (number == 0) {
-      return SENTINEL;
-    }
-    long offset = (number - 1) * FRAME_BYTES;
-    ByteReader body = Frames.decode(file.read(offset, FRAME_BYTES), 0, offset);
+    return number == 0
+        ? SENTINEL
+        : decodeNode(number, file.read((number - 1) * FRAME_BYTES, FRAME_BYTES), 0);
+  }
+
+  private static Node decodeNode(long number, byte[] buffer, int bufferOffset)
+      throws DamagedSampleException {
+    ByteReader body = Frames.decode(buffer, bufferOffset, (number - 1) * FRAME_BYTES);
     int version = body == null ? 0 : body.readByte();
     if (body == null || (version != VERSION && version != HELD_AMOUNT_VERSION)) {
       throw new DamagedSampleException(number);
