@@ -1,5 +1,7 @@
 package io.kestrel.server.datagram;
 
+import io.kestrel.protocol.runtime.Cancellable;
+import org.jspecify.annotations.Nullable;
 import io.kestrel.core.runtime.MemoryBudget;
 import io.kestrel.core.runtime.TokenBucket;
 import io.kestrel.core.runtime.Topic;
@@ -59,7 +61,8 @@ public final class DatagramReceiver {
   private long overdueNumber = -1;
 
   private long feedbackCount;
-  private boolean feedbackScheduled;
+  private @Nullable Cancellable feedbackTimer;
+  private boolean isFeedbackUrgent;
 
   public DatagramReceiver(
       PathType pathType,
@@ -119,10 +122,23 @@ public final class DatagramReceiver {
       case Packet.Feedback _ ->
           throw new DecodeException("type=FEEDBACK, expected a sender's packet");
     }
-    if (!feedbackScheduled) {
-      feedbackScheduled = true;
-      scheduler.schedule(FEEDBACK_DELAY_NANOS, this::sendFeedback);
+    scheduleFeedback(/* isUrgent= */ !(packet.body() instanceof Packet.BestEffort));
+  }
+
+  /** Feedback on packets that are never repaired shares the wake-up of the senders' tick. */
+  private void scheduleFeedback(boolean isUrgent) {
+    if (feedbackTimer != null) {
+      if (isFeedbackUrgent || !isUrgent) {
+        return;
+      }
+      feedbackTimer.cancel();
     }
+    long delayNanos = FEEDBACK_DELAY_NANOS;
+    if (!isUrgent) {
+      delayNanos += Math.floorMod(-scheduler.getMonotonicNanos() - delayNanos, Scheduler.TICK_NANOS);
+    }
+    isFeedbackUrgent = isUrgent;
+    feedbackTimer = scheduler.schedule(delayNanos, this::sendFeedback);
   }
 
   private boolean tryRecordPacket(long number) {
@@ -148,7 +164,9 @@ public final class DatagramReceiver {
   private void acceptSymbol(Packet.Source source) {
     Packet.requireAtMost(
         "index", source.index(), firstMissingIndex + Packet.MAX_OUTSTANDING_SYMBOL_COUNT - 1);
-    if (source.index() < firstMissingIndex || !receivedIndexes.add(source.index())) {
+    if (source.index() == firstMissingIndex) {
+      firstMissingIndex++;
+    } else if (source.index() < firstMissingIndex || !receivedIndexes.add(source.index())) {
       return;
     }
     advanceFirstMissingIndex();
@@ -170,13 +188,13 @@ public final class DatagramReceiver {
   }
 
   private void advanceFirstMissingIndex() {
-    while (receivedIndexes.remove(firstMissingIndex)) {
+    while (!receivedIndexes.isEmpty() && receivedIndexes.remove(firstMissingIndex)) {
       firstMissingIndex++;
     }
   }
 
   private void sendFeedback() {
-    feedbackScheduled = false;
+    feedbackTimer = null;
     overdueNumber = reportedNumber;
     reportedNumber = replayWindow.getHighestNumber();
     BitSet received = new BitSet();

@@ -1,5 +1,6 @@
 package io.kestrel.server.datagram;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,7 +15,8 @@ import java.util.TreeMap;
 final class ParityDecoder {
   private static final int WINDOW_SIZE = 2 * Packet.Parity.MATRIX_SIZE;
 
-  private final NavigableMap<Long, byte[]> symbolsByIndex = new TreeMap<>();
+  /** The known symbols, by index modulo the window. */
+  private final Packet.@Nullable Source[] sources = new Packet.Source[WINDOW_SIZE];
 
   /**
    * A pivot is its equation's lowest unknown, has the coefficient 1, and is in no other equation.
@@ -56,9 +58,11 @@ final class ParityDecoder {
   List<Packet.Source> addSource(Packet.Source source) {
     long index = source.index();
     advanceWindow(index + 1);
-    if (index < firstIndex
-        || symbolsByIndex.putIfAbsent(index, source.symbol()) != null
-        || equationsByPivot.isEmpty()) {
+    if (index < firstIndex || findSymbol(index) != null) {
+      return List.of();
+    }
+    storeSource(source);
+    if (equationsByPivot.isEmpty()) {
       return List.of();
     }
     byte[] coefficients = new byte[WINDOW_SIZE];
@@ -69,9 +73,14 @@ final class ParityDecoder {
 
   /** Returns whether {@code parity} is recent enough, and covers an unknown symbol. */
   boolean isUseful(Packet.Parity parity) {
-    return parity.firstIndex() >= firstIndex
-        && symbolsByIndex.subMap(parity.firstIndex(), parity.firstIndex() + parity.count()).size()
-            < parity.count();
+    if (parity.firstIndex() >= firstIndex) {
+      for (int offset = 0; offset < parity.count(); offset++) {
+        if (findSymbol(parity.firstIndex() + offset) == null) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns the symbols that {@code parity}, which {@link #isUseful}, makes known. */
@@ -85,7 +94,7 @@ final class ParityDecoder {
     knownVectors.add(GaloisField.toVector(parity.symbol()));
     for (long index = parity.firstIndex(); index < endIndex; index++) {
       int coefficient = Packet.Parity.computeCoefficient(parity.row(), index);
-      byte[] symbol = symbolsByIndex.get(index);
+      byte[] symbol = findSymbol(index);
       if (symbol == null) {
         unknownCoefficients[(int) (index % WINDOW_SIZE)] = (byte) coefficient;
       } else {
@@ -127,14 +136,24 @@ final class ParityDecoder {
         });
     for (Packet.Source source : solved) {
       equationsByPivot.remove(source.index());
-      symbolsByIndex.put(source.index(), source.symbol());
+      storeSource(source);
     }
     return solved;
   }
 
   private void advanceWindow(long endIndex) {
     firstIndex = Math.max(firstIndex, endIndex - WINDOW_SIZE);
-    symbolsByIndex.headMap(firstIndex).clear();
-    equationsByPivot.headMap(firstIndex).clear();
+    while (!equationsByPivot.isEmpty() && equationsByPivot.firstKey() < firstIndex) {
+      equationsByPivot.pollFirstEntry();
+    }
+  }
+
+  private byte @Nullable [] findSymbol(long index) {
+    Packet.Source source = sources[(int) (index % WINDOW_SIZE)];
+    return source != null && source.index() == index ? source.symbol() : null;
+  }
+
+  private void storeSource(Packet.Source source) {
+    sources[(int) (source.index() % WINDOW_SIZE)] = source;
   }
 }
