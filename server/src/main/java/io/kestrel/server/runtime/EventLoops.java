@@ -38,10 +38,6 @@ public final class EventLoops implements AutoCloseable {
     return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
   }
 
-  public static DatagramChannel createDatagramChannel() {
-    return Epoll.isAvailable() ? new EpollDatagramChannel() : new NioDatagramChannel();
-  }
-
   public static IoHandlerFactory createIoHandlerFactory() {
     return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }

@@ -1,75 +1,84 @@
 package io.kestrel.server.transport;
 
+import java.util.Objects;
 import io.kestrel.protocol.runtime.Diagnostics;
-import io.kestrel.server.runtime.EventLoops;
-import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFactory;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
-import io.netty.channel.FixedRecvByteBufAllocator;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.socket.DatagramPacket;
+import io.netty.channel.ChannelException;
+import io.netty.channel.IoEventLoop;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** The UDP socket. It reads and writes many datagrams per system call. Used on its event loop. */
-final class DatagramPort extends SimpleChannelInboundHandler<DatagramPacket> {
-  /** The kernel lowers this to {@code net.core.rmem_max} and {@code wmem_max}. */
+/**
+ * Sends and receives datagrams through two fixed buffers. A Netty channel's allocations, queues and
+ * pipeline cost more than the system calls (journal/cpu-at-peak.md). Used on its event loop.
+ */
+final class DatagramPort {
+  static final int MAX_UNSENT_DATAGRAM_COUNT = 3_000;
+
   private static final int SOCKET_BUFFER_BYTES = 4 << 20;
 
-  private static final int READ_SLOT_BYTES = 2_048;
-  private static final int DATAGRAMS_PER_READ = 16;
+  /** Exceeds every valid datagram, so that a truncated one is rejected for its size. */
+  private static final int DATAGRAM_BUFFER_BYTES = 2_048;
+
+  private static final int MAX_READS_PER_ITERATION = 256;
+  private static final long SEND_RETRY_DELAY_MICROS = 500;
   private static final int IP_AND_UDP_HEADER_BYTES = 28;
 
-  private final EventLoop loop;
+  /** Creates a socket that reports input to {@code onReadable}. */
+  interface SocketFactory {
+    UdpSocket createSocket(Runnable onReadable) throws IOException;
+  }
+
+  private record UnsentDatagram(byte[] bytes, InetSocketAddress destination) {}
+
+  private final IoEventLoop loop;
+  private final SocketFactory socketFactory;
   private final Diagnostics diagnostics;
   private final Consumer<byte[]> datagramSink;
-  private final Channel channel = EventLoops.createDatagramChannel();
-  private final AtomicLong sentBytes = new AtomicLong();
-  private boolean flushScheduled;
+  private final ByteBuffer receiveBuffer = ByteBuffer.allocateDirect(DATAGRAM_BUFFER_BYTES);
+  private final ByteBuffer sendBuffer = ByteBuffer.allocateDirect(DATAGRAM_BUFFER_BYTES);
 
-  DatagramPort(EventLoop loop, Diagnostics diagnostics, Consumer<byte[]> datagramSink) {
+  /** What the kernel's send buffer has no room for. A retry is scheduled unless this is empty. */
+  private final Queue<UnsentDatagram> unsentDatagrams = new ArrayDeque<>();
+
+  private final AtomicLong sentBytes = new AtomicLong();
+  private volatile @Nullable UdpSocket boundSocket;
+
+  DatagramPort(IoEventLoop loop, SocketFactory socketFactory, Diagnostics diagnostics, Consumer<byte[]> datagramSink) {
     this.loop = loop;
+    this.socketFactory = socketFactory;
     this.diagnostics = diagnostics;
     this.datagramSink = datagramSink;
   }
 
-  /** Called once, on another thread. If it fails, the port drops every datagram. */
+  /**
+   * Called once, on another thread. If it fails, the port drops every datagram. The loop closes the
+   * socket when it shuts down.
+   */
   void bind(InetSocketAddress address) {
-    ChannelFactory<Channel> channelFactory = () -> channel;
-    Bootstrap bootstrap =
-        new Bootstrap()
-            .group(loop)
-            .channelFactory(channelFactory)
-            .option(ChannelOption.SO_RCVBUF, SOCKET_BUFFER_BYTES)
-            .option(ChannelOption.SO_SNDBUF, SOCKET_BUFFER_BYTES)
-            .option(
-                ChannelOption.WRITE_BUFFER_WATER_MARK,
-                new WriteBufferWaterMark(SOCKET_BUFFER_BYTES / 2, SOCKET_BUFFER_BYTES))
-            .handler(this);
-    channel
-        .config()
-        .setRecvByteBufAllocator(
-            new FixedRecvByteBufAllocator(DATAGRAMS_PER_READ * READ_SLOT_BYTES));
-    if (Epoll.isAvailable()) {
-      bootstrap.option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, READ_SLOT_BYTES);
-    }
-    ChannelFuture binding = bootstrap.bind(address).awaitUninterruptibly();
-    if (!binding.isSuccess()) {
+    try {
+      UdpSocket socket = socketFactory.createSocket(this::receiveDatagrams);
+      try {
+        socket.bindAddress(address, SOCKET_BUFFER_BYTES);
+      } catch (IOException exception) {
+        socket.close();
+        throw exception;
+      }
+      boundSocket = socket;
+      var registration = loop.register(socket).syncUninterruptibly().getNow();
+      loop.execute(() -> registration.submit(socket.getReadOperations()));
+    } catch (IOException | ChannelException exception) {
       diagnostics.recordEvent(
           "datagram_bind_failed",
           "address=%s: %s; other regions are reached over TCP until a restart",
           address,
-          binding.cause());
+          exception);
     }
   }
 
@@ -79,34 +88,57 @@ final class DatagramPort extends SimpleChannelInboundHandler<DatagramPacket> {
   }
 
   void sendDatagram(byte[] datagram, InetSocketAddress destination) {
-    if (!channel.isActive()) {
+    UdpSocket socket = boundSocket;
+    if (socket == null || (unsentDatagrams.isEmpty() && trySendDatagram(socket, datagram, destination))) {
       return;
     }
-    if (!channel.isWritable()) {
+    if (unsentDatagrams.size() == MAX_UNSENT_DATAGRAM_COUNT) {
       diagnostics.countEvent("peer_send_queue_full");
       return;
     }
-    sentBytes.addAndGet(IP_AND_UDP_HEADER_BYTES + datagram.length);
-    ByteBuf content = channel.alloc().directBuffer(datagram.length).writeBytes(datagram);
-    var _ = channel.write(new DatagramPacket(content, destination), channel.voidPromise());
-    if (!flushScheduled) {
-      flushScheduled = true;
-      loop.execute(this::flushDatagrams);
+    unsentDatagrams.add(new UnsentDatagram(datagram, destination));
+    if (unsentDatagrams.size() == 1) {
+      scheduleRetry(socket);
     }
   }
 
-  void flushDatagrams() {
-    flushScheduled = false;
-    channel.flush();
+  private void scheduleRetry(UdpSocket socket) {
+    var _ = loop.schedule(() -> sendBacklog(socket), SEND_RETRY_DELAY_MICROS, TimeUnit.MICROSECONDS);
   }
 
-  @Override
-  protected void channelRead0(ChannelHandlerContext context, DatagramPacket datagram) {
-    datagramSink.accept(ByteBufUtil.getBytes(datagram.content()));
+  private void sendBacklog(UdpSocket socket) {
+    for (; !unsentDatagrams.isEmpty(); unsentDatagrams.remove()) {
+      UnsentDatagram next = unsentDatagrams.element();
+      if (!trySendDatagram(socket, next.bytes(), next.destination())) {
+        scheduleRetry(socket);
+        return;
+      }
+    }
   }
 
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    diagnostics.recordRejection("datagram_socket_error", "%s", cause);
+  /** Returns false if {@code datagram} needs another attempt. An error drops it. */
+  private boolean trySendDatagram(UdpSocket socket, byte[] datagram, InetSocketAddress destination) {
+    try {
+      if (!socket.trySendDatagram(sendBuffer.clear().put(datagram).flip(), destination)) {
+        return false;
+      }
+      sentBytes.addAndGet(IP_AND_UDP_HEADER_BYTES + datagram.length);
+    } catch (IOException exception) {
+      diagnostics.recordRejection("datagram_socket_error", "destination=%s: %s", destination, exception);
+    }
+    return true;
+  }
+
+  private void receiveDatagrams() {
+    UdpSocket socket = Objects.requireNonNull(boundSocket);
+    try {
+      for (int count = 0; count < MAX_READS_PER_ITERATION && socket.tryReceiveDatagram(receiveBuffer.clear()); count++) {
+        byte[] datagram = new byte[receiveBuffer.position()];
+        receiveBuffer.get(0, datagram);
+        datagramSink.accept(datagram);
+      }
+    } catch (IOException exception) {
+      diagnostics.recordRejection("datagram_socket_error", "%s", exception);
+    }
   }
 }

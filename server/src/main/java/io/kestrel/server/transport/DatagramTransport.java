@@ -1,5 +1,7 @@
 package io.kestrel.server.transport;
 
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.epoll.Epoll;
 import io.kestrel.core.runtime.Backoff;
 import io.kestrel.core.runtime.DeliveryMode;
 import io.kestrel.core.runtime.TokenBucket;
@@ -106,7 +108,7 @@ final class DatagramTransport implements DtlsHandshaker.Listener {
         };
     this.port =
         new DatagramPort(
-            loop, diagnostics, datagram -> thread.dispatch(() -> onDatagram(datagram)));
+            (IoEventLoop) loop, Epoll.isAvailable() ? EpollUdpSocket::new : NioUdpSocket::new, diagnostics, datagram -> thread.dispatch(() -> onDatagram(datagram)));
     this.handshaker = new DtlsHandshaker(tls, diagnostics, this);
     this.tunnels =
         new TunnelTable(loop, thread, connector, diagnostics, connectionSink, this.receivedSink);
@@ -139,7 +141,6 @@ final class DatagramTransport implements DtlsHandshaker.Listener {
             sendFallback(peer, topic, message, mode);
           } else {
             state.sender.send(topic, message, mode);
-            port.flushDatagrams();
             if (state.sender.isPathBlocked()) {
               tunnels.openTunnel(peer, address);
             }
