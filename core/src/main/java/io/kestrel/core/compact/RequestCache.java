@@ -44,7 +44,10 @@ final class RequestCache {
     private int entryCount;
 
     private CachedBundle(RequestBundle bundle, int sizeBytes) {
-      this.digests = bundle.requests().stream().mapToLong(RequestCache::computeDigest).toArray();
+      digests = new long[bundle.requests().size()];
+      for (int index = 0; index < digests.length; index++) {
+        digests[index] = computeDigest(bundle.requests().get(index));
+      }
       this.sizeBytes = sizeBytes;
       this.spread = bundle.spread();
     }

@@ -1,5 +1,6 @@
 package io.kestrel.core.merge;
 
+import java.util.ArrayList;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.VerificationException;
@@ -98,8 +99,10 @@ public final class CutMerge implements MergeProtocol {
 
   @Override
   public List<Cut> findCommittedCuts(Topology topology, CutId lastCut) {
-    return commitTracker.findCommittedCuts(topology, lastCut).stream()
-        .map(header -> new Cut(header.merge().acceptedCut(), header, header::getCoveredHeight))
-        .toList();
+    List<Cut> cuts = new ArrayList<>();
+    for (BatchHeader header : commitTracker.findCommittedCuts(topology, lastCut)) {
+      cuts.add(new Cut(header.merge().acceptedCut(), header, header::getCoveredHeight));
+    }
+    return cuts;
   }
 }

@@ -87,9 +87,11 @@ public final class MergeRules {
 
   /** Returns the highest value that a majority of the clusters of {@code topology} reach. */
   public static long findMajorityValue(Topology topology, IntToLongFunction valueByClusterId) {
-    return findHighestReachedBy(
-        getMajoritySize(topology),
-        topology.clusterIds().stream().mapToLong(valueByClusterId::applyAsLong).toArray());
+    long[] values = new long[topology.clusterIds().size()];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = valueByClusterId.applyAsLong(topology.clusterIds().get(index));
+    }
+    return findHighestReachedBy(getMajoritySize(topology), values);
   }
 
   private static long findMajorityRequest(

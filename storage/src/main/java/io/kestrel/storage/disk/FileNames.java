@@ -10,7 +10,8 @@ public final class FileNames {
   private FileNames() {}
 
   public static String formatName(long number, String suffix) {
-    return String.format(Locale.ROOT, "%019d%s", number, suffix);
+    String digits = Long.toString(number);
+    return "0".repeat(DIGIT_COUNT - digits.length()) + digits + suffix;
   }
 
   /** Returns, in ascending order, the numbers of the files that {@link #formatName} named. */

@@ -120,7 +120,13 @@ final class RunBuilder implements AutoCloseable {
   /** Thread-safe. */
   List<SummaryFilter> listSummaries() {
     long generation = catalog.getGeneration();
-    return summaries.stream().filter(summary -> summary.generation == generation).toList();
+    List<SummaryFilter> current = new ArrayList<>(2);
+    for (SummaryFilter summary : summaries) {
+      if (summary.generation == generation) {
+        current.add(summary);
+      }
+    }
+    return current;
   }
 
   /** Skips a backfilled range whose span has no summary. */

@@ -47,7 +47,10 @@ final class RunFile implements AutoCloseable {
     private final long[] lines;
 
     Probe(long[] keys) {
-      this(keys, IntStream.range(0, keys.length / IdRows.WORD_COUNT).toArray());
+      this(keys, new int[keys.length / IdRows.WORD_COUNT]);
+      for (int index = 0; index < keyIndexes.length; index++) {
+ keyIndexes[index] = index;
+}
     }
 
     /** Probes only the keys at {@code keyIndexes}. */
