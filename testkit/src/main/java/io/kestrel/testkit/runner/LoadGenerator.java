@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LoadGenerator {
   /** Arrivals closer than this share a wake-up. The wait counts toward their latency. */
-  private static final long MIN_SLEEP_MICROS = 400;
+  private static final long MIN_SLEEP_MICROS = 2_000;
 
   private static final int RANGE_ENTRY_COUNT = 16;
 
