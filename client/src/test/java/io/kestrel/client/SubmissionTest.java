@@ -105,6 +105,29 @@ class SubmissionTest extends ScriptedTestBase {
         .isBetween(initialCount / 8, initialCount / 4);
   }
 
+  @Test
+  void limitsTheExtraLingerThatTheClusterAdvertises() {
+    RegionConnection connection = openConnection(createBuilder());
+    BankClient bank = openActiveBank(connection);
+    for (var voter : getHome().getVoters()) {
+      voter.filterOutput(
+          frame ->
+              frame.hasState()
+                  ? frame.toBuilder()
+                      .setState(frame.getState().toBuilder().setExtraLingerMillis(60_000))
+                      .build()
+                  : frame);
+    }
+    scheduler.advance(Duration.ofSeconds(1));
+
+    long firstCount = connection.getStatistics().requestCount();
+    for (int index = 0; index < 200; index++) {
+      assertThat(bank.submit(createTransfer(1))).isNotDone();
+      scheduler.advance(Duration.ofMillis(5));
+    }
+    assertThat(connection.getStatistics().requestCount() - firstCount).isBetween(6L, 8L);
+  }
+
   private long countRequestsOfOneSecond(RegionConnection connection, BankClient bank) {
     long firstCount = connection.getStatistics().requestCount();
     for (int index = 0; index < 1000; index++) {

@@ -102,6 +102,10 @@ public final class SimulatedBanks {
     return connections.stream().mapToLong(opened -> opened.getStatistics().failoverCount()).sum();
   }
 
+  long countRequests() {
+    return connections.stream().mapToLong(opened -> opened.getStatistics().requestCount()).sum();
+  }
+
   public int getOpenSubmissionCount() {
     return openSubmissionCount + (settlement == null ? 0 : settlement.getOpenSubmissionCount());
   }

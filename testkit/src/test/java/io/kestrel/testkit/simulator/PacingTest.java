@@ -1,5 +1,6 @@
 package io.kestrel.testkit.simulator;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -51,6 +52,28 @@ class PacingTest {
     simulation.getReplicas().forEach(replica -> replica.setCpuPressurePercent(0));
     simulation.runFor(Duration.ofSeconds(5));
     assertThat(simulation.getLog().getCounts()).containsKeys("drain_changed", "view_changed");
+  }
+
+  @Test
+  void onlyTheCoordinatorsBanksLingerLongerAndOnlyUnderPressure() {
+    assertThat(measureRequestsPerSecond(0)).isGreaterThan(60);
+
+    simulation.getReplicas().forEach(replica -> replica.setCpuPressurePercent(SATURATED_PERCENT));
+    simulation.runFor(Duration.ofSeconds(6));
+
+    assertThat(measureRequestsPerSecond(0)).isBetween(7L, 10L);
+    assertThat(measureRequestsPerSecond(2)).isBetween(15L, 22L);
+  }
+
+  private long measureRequestsPerSecond(int clusterId) {
+    SimulatedBanks banks = simulation.getBanks();
+    var _ = banks.awaitReceipts(List.of(clusterId), Duration.ofSeconds(10));
+    long startCount = banks.countRequests();
+    for (int index = 0; index < 500; index++) {
+      var _ = banks.submitNew(SimulatedBanks.getFirstBankId(clusterId));
+      simulation.runFor(Duration.ofMillis(2));
+    }
+    return banks.countRequests() - startCount;
   }
 
   /** First lets the interval settle. */

@@ -69,7 +69,7 @@ public final class RequestTracker {
   private int sendableWeight;
 
   private long backlogLingerNanos;
-  private long batchIntervalNanos;
+  private long advisedLingerNanos;
 
   /** When the newest request that has an outcome was signed. */
   private long newestFinishedNanos = Long.MIN_VALUE;
@@ -121,9 +121,9 @@ public final class RequestTracker {
     return backlogLingerNanos;
   }
 
-  /** Returns an interval that a correct voter of the home cluster has at least advertised. */
-  long getBatchIntervalNanos() {
-    return batchIntervalNanos;
+  /** Returns a linger that a correct voter of the home cluster has at least advertised. */
+  long getAdvisedLingerNanos() {
+    return advisedLingerNanos;
   }
 
   /** Returns the voter that should get the bank's next request, or null if nothing may be sent. */
@@ -225,11 +225,11 @@ public final class RequestTracker {
     window.resizeIfDue(scheduler.getMonotonicNanos(), countSendableRequests(), sendableWeight);
     ClusterSession home = router.findHomeSession();
     backlogLingerNanos = 0;
-    batchIntervalNanos =
+    advisedLingerNanos =
         home == null
             ? 0
             : TimeUnit.MILLISECONDS.toNanos(
-                home.computeLowerBound(ReplicaState::getBatchIntervalMillis));
+                home.computeLowerBound(state -> state.getBatchIntervalMillis() / 2L + state.getExtraLingerMillis()));
     if (home == null || requests.isEmpty()) {
       return;
     }

@@ -37,7 +37,7 @@ public final class Submitter {
   private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
   /** Limits how far a long batch interval extends the configured linger. */
-  private static final int MAX_LINGER_FACTOR = 5;
+  private static final int MAX_LINGER_FACTOR = 15;
 
   /** Keeps a fast producer from starving the sockets. */
   private static final int MAX_TRANSFERS_PER_POLL = 4096;
@@ -181,7 +181,7 @@ public final class Submitter {
     long backlogLingerNanos = tracker.getBacklogLingerNanos();
     long minLingerNanos = settings.linger().toNanos();
     long pacedLingerNanos =
-        Math.min(tracker.getBatchIntervalNanos() / 2, MAX_LINGER_FACTOR * minLingerNanos);
+        Math.min(tracker.getAdvisedLingerNanos(), MAX_LINGER_FACTOR * minLingerNanos);
     long lingerNanos = Math.max(Math.max(minLingerNanos, pacedLingerNanos), backlogLingerNanos);
     long intervalNanos = Math.min(lingerNanos / 2, MAX_POLL_INTERVAL_NANOS);
     int takenCount = drainInbox(nowNanos);
@@ -295,6 +295,8 @@ public final class Submitter {
       blockedBanks.add(bank);
       return;
     }
+    // Otherwise the next retry of the blocked banks would end its linger early.
+    blockedBanks.remove(bank);
     int allowedCount =
         bank.getWindow().computeAllowedCount(bank.getSize(), scheduler.getMonotonicNanos());
     if (allowedCount == 0) {

@@ -1,5 +1,7 @@
 package io.kestrel.core.api.call;
 
+import io.kestrel.core.merge.MergeRules;
+import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.merge.CutExecutor;
@@ -141,6 +143,7 @@ public final class ExecutedState {
             .setMoveCount(ledger.getMoveCount())
             .setDraining(draining)
             .setBatchIntervalMillis((int) TimeUnit.NANOSECONDS.toMillis(pacer.getIntervalNanos()))
+            .setExtraLingerMillis((int) TimeUnit.NANOSECONDS.toMillis(computeExtraLingerNanos()))
             .setExtraDelayMillis(
                 (int) TimeUnit.NANOSECONDS.toMillis(availability.getExtraDelayNanos()))
             .setLedgerSize(getSize())
@@ -152,5 +155,17 @@ public final class ExecutedState {
     }
     Failure refusal = findWriteRefusal();
     return (refusal == null ? state : state.setWriteRefusal(refusal)).build();
+  }
+
+  /**
+   * Another region's transfer waits for its own batch and then for a cut. The coordinator's batch is
+   * the cut, so its banks can linger for an interval more, and still get their receipts first.
+   */
+  private long computeExtraLingerNanos() {
+    Topology topology = ledger.getTopology();
+    boolean coordinatesOthers =
+        topology.clusterIds().size() > 1
+            && MergeRules.getCoordinatorId(topology, executor.getExecutedCut().term()) == getClusterId();
+    return coordinatesOthers ? pacer.getIntervalNanos() - pacer.getBaseIntervalNanos() : 0;
   }
 }
