@@ -1,5 +1,8 @@
 package io.kestrel.client;
 
+import java.util.Set;
+import java.util.HashSet;
+import com.google.protobuf.ByteString;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -97,6 +100,36 @@ class FreshnessTest extends ScriptedTestBase {
 
     assertThat(await(bank.getLedgerHead()).freshness().isStale()).isTrue();
     assertThat(events).contains("invalid_reply");
+  }
+
+  @Test
+  void startsOneOverlappingRoundPerBatchInterval() {
+    BankClient bank = openActiveBank();
+    Set<ByteString> nonces = new HashSet<>();
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      voter.overrideCalls(
+          call -> {
+            if (call.hasConfirmProgress()) {
+              nonces.add(call.getConfirmProgress().getNonce());
+            }
+            return null;
+          });
+      voter.filterOutput(
+          frame -> {
+            if (frame.hasState()) {
+              return frame.toBuilder().setState(frame.getState().toBuilder().setBatchIntervalMillis(100)).build();
+            }
+            return frame.hasStatement() ? null : frame;
+          });
+    }
+    scheduler.advance(Duration.ofSeconds(1));
+
+    for (int index = 0; index < 500; index++) {
+      assertThat(bank.getLedgerHead()).isNotDone();
+      scheduler.advance(Duration.ofMillis(1));
+    }
+
+    assertThat(nonces).hasSizeBetween(5, 8);
   }
 
   @Test

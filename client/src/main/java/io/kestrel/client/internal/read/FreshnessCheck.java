@@ -1,5 +1,6 @@
 package io.kestrel.client.internal.read;
 
+import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.client.Freshness;
 import io.kestrel.client.Verified;
 import io.kestrel.client.internal.session.CallContext;
@@ -40,6 +41,7 @@ public final class FreshnessCheck {
   /** A balance costs more the older its checkpoint is. Slow rounds still end this often. */
   private static final long MAX_HEAD_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
+  private static final long MAX_PACED_INTERVAL_NANOS = MAX_HEAD_AGE_NANOS * 2 / 3;
   private static final long MIN_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final long MAX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -141,9 +143,13 @@ public final class FreshnessCheck {
     ClusterSession home = router.findHomeSession();
     int voterCount = home == null ? 1 : home.getLinks().size();
     // Slow rounds overlap. Their number grows with the square root of their duration.
-    nextRoundNanos =
-        scheduler.getMonotonicNanos()
-            + INTERVAL_PER_VOTER_NANOS * voterCount * (openRoundCount + 1);
+    long intervalNanos = INTERVAL_PER_VOTER_NANOS * voterCount * (openRoundCount + 1);
+    if (home != null && openRoundCount > 1) {
+      // Voters answer all rounds of one batch interval at the same cut.
+      long batchIntervalMillis = home.computeLowerBound(ReplicaState::getBatchIntervalMillis);
+      intervalNanos = Math.max(intervalNanos, Math.min(TimeUnit.MILLISECONDS.toNanos(batchIntervalMillis), MAX_PACED_INTERVAL_NANOS));
+    }
+    nextRoundNanos = scheduler.getMonotonicNanos() + intervalNanos;
     isLoadingState = true;
     runRound(
         readers,
