@@ -1,11 +1,9 @@
 package io.kestrel.client;
 
-import java.util.Set;
-import java.util.HashSet;
-import com.google.protobuf.ByteString;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.kestrel.client.scripted.ScriptedReplica;
 import io.kestrel.client.state.ClientState;
 import io.kestrel.client.state.ClientStateStore;
@@ -25,7 +23,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -117,7 +117,9 @@ class FreshnessTest extends ScriptedTestBase {
       voter.filterOutput(
           frame -> {
             if (frame.hasState()) {
-              return frame.toBuilder().setState(frame.getState().toBuilder().setBatchIntervalMillis(100)).build();
+              return frame.toBuilder()
+                  .setState(frame.getState().toBuilder().setBatchIntervalMillis(100))
+                  .build();
             }
             return frame.hasStatement() ? null : frame;
           });

@@ -101,7 +101,8 @@ public final class ScriptedLedger implements MerkleNodeSource {
         bytes,
         0,
         bytes.length,
-        (level, index, buffer, offset) -> nodes.put(List.of((long) level, index), Hash.copyFrom(buffer, offset)));
+        (level, index, buffer, offset) ->
+            nodes.put(List.of((long) level, index), Hash.copyFrom(buffer, offset)));
     return getSize() - 1;
   }
 

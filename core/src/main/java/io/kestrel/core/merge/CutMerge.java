@@ -1,6 +1,5 @@
 package io.kestrel.core.merge;
 
-import java.util.ArrayList;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.VerificationException;
@@ -8,6 +7,7 @@ import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.batch.MergeFields;
 import io.kestrel.protocol.genesis.Topology;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

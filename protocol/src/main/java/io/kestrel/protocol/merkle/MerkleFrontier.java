@@ -39,9 +39,7 @@ public final class MerkleFrontier implements Encodable, MerkleNodeSource {
     frontier.size = size;
     for (int level = 0; level < Long.SIZE; level++) {
       if (frontier.hasNode(level)) {
-        source
-            .getNode(level, (size >>> level) - 1)
-            .copyTo(frontier.inputs, getLeftOffset(level));
+        source.getNode(level, (size >>> level) - 1).copyTo(frontier.inputs, getLeftOffset(level));
       }
     }
     return frontier;

@@ -1,16 +1,16 @@
 package io.kestrel.protocol.merkle;
 
-import java.util.Random;
-import java.security.MessageDigest;
-import io.kestrel.protocol.crypto.Sha256;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.crypto.Sha256;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;

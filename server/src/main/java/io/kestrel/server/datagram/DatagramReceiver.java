@@ -1,11 +1,10 @@
 package io.kestrel.server.datagram;
 
-import io.kestrel.protocol.runtime.Cancellable;
-import org.jspecify.annotations.Nullable;
 import io.kestrel.core.runtime.MemoryBudget;
 import io.kestrel.core.runtime.TokenBucket;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.BitSet;
@@ -18,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The receiving end of a {@link DatagramSender}. It delivers each message as soon as it is whole.
@@ -135,7 +135,8 @@ public final class DatagramReceiver {
     }
     long delayNanos = FEEDBACK_DELAY_NANOS;
     if (!isUrgent) {
-      delayNanos += Math.floorMod(-scheduler.getMonotonicNanos() - delayNanos, Scheduler.TICK_NANOS);
+      delayNanos +=
+          Math.floorMod(-scheduler.getMonotonicNanos() - delayNanos, Scheduler.TICK_NANOS);
     }
     isFeedbackUrgent = isUrgent;
     feedbackTimer = scheduler.schedule(delayNanos, this::sendFeedback);

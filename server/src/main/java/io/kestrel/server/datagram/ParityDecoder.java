@@ -1,12 +1,12 @@
 package io.kestrel.server.datagram;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recovers the lost source symbols of a {@link ParityEncoder} by Gauss-Jordan elimination. It holds

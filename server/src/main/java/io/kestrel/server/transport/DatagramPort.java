@@ -1,6 +1,5 @@
 package io.kestrel.server.transport;
 
-import java.util.Objects;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.netty.channel.ChannelException;
 import io.netty.channel.IoEventLoop;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -50,7 +50,11 @@ final class DatagramPort {
   private final AtomicLong sentBytes = new AtomicLong();
   private volatile @Nullable UdpSocket boundSocket;
 
-  DatagramPort(IoEventLoop loop, SocketFactory socketFactory, Diagnostics diagnostics, Consumer<byte[]> datagramSink) {
+  DatagramPort(
+      IoEventLoop loop,
+      SocketFactory socketFactory,
+      Diagnostics diagnostics,
+      Consumer<byte[]> datagramSink) {
     this.loop = loop;
     this.socketFactory = socketFactory;
     this.diagnostics = diagnostics;
@@ -89,7 +93,8 @@ final class DatagramPort {
 
   void sendDatagram(byte[] datagram, InetSocketAddress destination) {
     UdpSocket socket = boundSocket;
-    if (socket == null || (unsentDatagrams.isEmpty() && trySendDatagram(socket, datagram, destination))) {
+    if (socket == null
+        || (unsentDatagrams.isEmpty() && trySendDatagram(socket, datagram, destination))) {
       return;
     }
     if (unsentDatagrams.size() == MAX_UNSENT_DATAGRAM_COUNT) {
@@ -103,7 +108,8 @@ final class DatagramPort {
   }
 
   private void scheduleRetry(UdpSocket socket) {
-    var _ = loop.schedule(() -> sendBacklog(socket), SEND_RETRY_DELAY_MICROS, TimeUnit.MICROSECONDS);
+    var _ =
+        loop.schedule(() -> sendBacklog(socket), SEND_RETRY_DELAY_MICROS, TimeUnit.MICROSECONDS);
   }
 
   private void sendBacklog(UdpSocket socket) {
@@ -117,14 +123,16 @@ final class DatagramPort {
   }
 
   /** Returns false if {@code datagram} needs another attempt. An error drops it. */
-  private boolean trySendDatagram(UdpSocket socket, byte[] datagram, InetSocketAddress destination) {
+  private boolean trySendDatagram(
+      UdpSocket socket, byte[] datagram, InetSocketAddress destination) {
     try {
       if (!socket.trySendDatagram(sendBuffer.clear().put(datagram).flip(), destination)) {
         return false;
       }
       sentBytes.addAndGet(IP_AND_UDP_HEADER_BYTES + datagram.length);
     } catch (IOException exception) {
-      diagnostics.recordRejection("datagram_socket_error", "destination=%s: %s", destination, exception);
+      diagnostics.recordRejection(
+          "datagram_socket_error", "destination=%s: %s", destination, exception);
     }
     return true;
   }
@@ -132,7 +140,9 @@ final class DatagramPort {
   private void receiveDatagrams() {
     UdpSocket socket = Objects.requireNonNull(boundSocket);
     try {
-      for (int count = 0; count < MAX_READS_PER_ITERATION && socket.tryReceiveDatagram(receiveBuffer.clear()); count++) {
+      for (int count = 0;
+          count < MAX_READS_PER_ITERATION && socket.tryReceiveDatagram(receiveBuffer.clear());
+          count++) {
         byte[] datagram = new byte[receiveBuffer.position()];
         receiveBuffer.get(0, datagram);
         datagramSink.accept(datagram);

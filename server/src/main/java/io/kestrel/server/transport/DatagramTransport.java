@@ -1,7 +1,5 @@
 package io.kestrel.server.transport;
 
-import io.netty.channel.IoEventLoop;
-import io.netty.channel.epoll.Epoll;
 import io.kestrel.core.runtime.Backoff;
 import io.kestrel.core.runtime.DeliveryMode;
 import io.kestrel.core.runtime.TokenBucket;
@@ -14,6 +12,8 @@ import io.kestrel.server.datagram.DatagramSender;
 import io.kestrel.server.datagram.PathType;
 import io.kestrel.server.runtime.ReplicaThread;
 import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.epoll.Epoll;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -108,7 +108,10 @@ final class DatagramTransport implements DtlsHandshaker.Listener {
         };
     this.port =
         new DatagramPort(
-            (IoEventLoop) loop, Epoll.isAvailable() ? EpollUdpSocket::new : NioUdpSocket::new, diagnostics, datagram -> thread.dispatch(() -> onDatagram(datagram)));
+            (IoEventLoop) loop,
+            Epoll.isAvailable() ? EpollUdpSocket::new : NioUdpSocket::new,
+            diagnostics,
+            datagram -> thread.dispatch(() -> onDatagram(datagram)));
     this.handshaker = new DtlsHandshaker(tls, diagnostics, this);
     this.tunnels =
         new TunnelTable(loop, thread, connector, diagnostics, connectionSink, this.receivedSink);

@@ -35,7 +35,13 @@ final class EpollUdpSocket implements UdpSocket, EpollIoHandle {
   @Override
   public boolean trySendDatagram(ByteBuffer datagram, InetSocketAddress destination)
       throws IOException {
-    int sentBytes = socket.sendTo(datagram, datagram.position(), datagram.limit(), destination.getAddress(), destination.getPort());
+    int sentBytes =
+        socket.sendTo(
+            datagram,
+            datagram.position(),
+            datagram.limit(),
+            destination.getAddress(),
+            destination.getPort());
     return sentBytes > 0;
   }
 

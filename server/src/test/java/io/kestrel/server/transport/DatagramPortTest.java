@@ -49,7 +49,9 @@ class DatagramPortTest {
     }
 
     void stopLoop() {
-      group.shutdownGracefully(0, TIMEOUT_SECONDS, TimeUnit.SECONDS).awaitUninterruptibly(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      group
+          .shutdownGracefully(0, TIMEOUT_SECONDS, TimeUnit.SECONDS)
+          .awaitUninterruptibly(TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
 
     @Override
@@ -64,11 +66,14 @@ class DatagramPortTest {
   void exchangesDatagramsAndReleasesItsAddressWithItsLoop(boolean usesEpoll) throws Exception {
     assumeTrue(!usesEpoll || Epoll.isAvailable());
     DatagramPort.SocketFactory sockets = usesEpoll ? EpollUdpSocket::new : NioUdpSocket::new;
-    try (BoundPort bound = new BoundPort(usesEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(), sockets);
+    try (BoundPort bound =
+            new BoundPort(
+                usesEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(), sockets);
         DatagramSocket peer = new DatagramSocket(0, bound.address.getAddress())) {
       for (int length : new int[] {0, 1_400, 5_000, 1}) {
         peer.send(new DatagramPacket(new byte[length], length, bound.address));
-        assertThat(receivedDatagrams.poll(TIMEOUT_SECONDS, TimeUnit.SECONDS)).hasSize(Math.min(length, 2_048));
+        assertThat(receivedDatagrams.poll(TIMEOUT_SECONDS, TimeUnit.SECONDS))
+            .hasSize(Math.min(length, 2_048));
       }
       byte[] datagram = {1, 2, 3};
       bound.loop.execute(() -> bound.port.sendDatagram(datagram, bound.address));
@@ -91,19 +96,21 @@ class DatagramPortTest {
     DatagramPort.SocketFactory sockets =
         onReadable -> {
           UdpSocket socket = new NioUdpSocket(onReadable);
-          return (UdpSocket) Proxy.newProxyInstance(
-              UdpSocket.class.getClassLoader(),
-              new Class<?>[] {UdpSocket.class, NioIoHandle.class},
-              (_, method, arguments) ->
-                  method.getName().equals("trySendDatagram")
-                      ? !isFull.get() && sentNumbers.add(((ByteBuffer) arguments[0]).getInt())
-                      : method.invoke(socket, arguments));
+          return (UdpSocket)
+              Proxy.newProxyInstance(
+                  UdpSocket.class.getClassLoader(),
+                  new Class<?>[] {UdpSocket.class, NioIoHandle.class},
+                  (_, method, arguments) ->
+                      method.getName().equals("trySendDatagram")
+                          ? !isFull.get() && sentNumbers.add(((ByteBuffer) arguments[0]).getInt())
+                          : method.invoke(socket, arguments));
         };
     try (BoundPort bound = new BoundPort(NioIoHandler.newFactory(), sockets)) {
       bound.loop.execute(
           () -> {
             for (int number = 0; number <= DatagramPort.MAX_UNSENT_DATAGRAM_COUNT; number++) {
-              bound.port.sendDatagram(ByteBuffer.allocate(Integer.BYTES).putInt(number).array(), bound.address);
+              bound.port.sendDatagram(
+                  ByteBuffer.allocate(Integer.BYTES).putInt(number).array(), bound.address);
               isFull.set(false);
             }
           });

@@ -1,7 +1,6 @@
 package io.kestrel.storage.disk;
 
 import java.util.List;
-import java.util.Locale;
 
 /** File names that begin with a zero-padded number, so that they sort numerically. */
 public final class FileNames {

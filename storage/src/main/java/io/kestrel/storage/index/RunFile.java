@@ -14,7 +14,6 @@ import io.kestrel.storage.disk.Frames;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,8 +48,8 @@ final class RunFile implements AutoCloseable {
     Probe(long[] keys) {
       this(keys, new int[keys.length / IdRows.WORD_COUNT]);
       for (int index = 0; index < keyIndexes.length; index++) {
- keyIndexes[index] = index;
-}
+        keyIndexes[index] = index;
+      }
     }
 
     /** Probes only the keys at {@code keyIndexes}. */

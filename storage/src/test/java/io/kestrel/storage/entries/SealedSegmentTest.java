@@ -60,7 +60,8 @@ class SealedSegmentTest {
           entry.length,
           (level, index, buffer, offset) -> {
             if (level <= LAYOUT.segmentLevel()) {
-              assertThat(reader.getNode(level, index).toBytes()).isEqualTo(Hash.copyFrom(buffer, offset).toBytes());
+              assertThat(reader.getNode(level, index).toBytes())
+                  .isEqualTo(Hash.copyFrom(buffer, offset).toBytes());
             }
           });
     }

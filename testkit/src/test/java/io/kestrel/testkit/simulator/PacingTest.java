@@ -1,9 +1,9 @@
 package io.kestrel.testkit.simulator;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The batch rate of three regions whose voters report CPU pressure. */

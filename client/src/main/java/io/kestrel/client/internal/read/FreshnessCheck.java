@@ -1,6 +1,5 @@
 package io.kestrel.client.internal.read;
 
-import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.client.Freshness;
 import io.kestrel.client.Verified;
 import io.kestrel.client.internal.session.CallContext;
@@ -13,6 +12,7 @@ import io.kestrel.client.state.SentIds;
 import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
+import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -147,7 +147,11 @@ public final class FreshnessCheck {
     if (home != null && openRoundCount > 1) {
       // Voters answer all rounds of one batch interval at the same cut.
       long batchIntervalMillis = home.computeLowerBound(ReplicaState::getBatchIntervalMillis);
-      intervalNanos = Math.max(intervalNanos, Math.min(TimeUnit.MILLISECONDS.toNanos(batchIntervalMillis), MAX_PACED_INTERVAL_NANOS));
+      intervalNanos =
+          Math.max(
+              intervalNanos,
+              Math.min(
+                  TimeUnit.MILLISECONDS.toNanos(batchIntervalMillis), MAX_PACED_INTERVAL_NANOS));
     }
     nextRoundNanos = scheduler.getMonotonicNanos() + intervalNanos;
     isLoadingState = true;

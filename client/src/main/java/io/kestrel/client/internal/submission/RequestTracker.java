@@ -9,7 +9,6 @@ import io.kestrel.client.internal.session.Principal;
 import io.kestrel.client.internal.session.ReplicaLink;
 import io.kestrel.client.internal.session.Router;
 import io.kestrel.protocol.api.Failure;
-import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -229,7 +228,8 @@ public final class RequestTracker {
         home == null
             ? 0
             : TimeUnit.MILLISECONDS.toNanos(
-                home.computeLowerBound(state -> state.getBatchIntervalMillis() / 2L + state.getExtraLingerMillis()));
+                home.computeLowerBound(
+                    state -> state.getBatchIntervalMillis() / 2L + state.getExtraLingerMillis()));
     if (home == null || requests.isEmpty()) {
       return;
     }

@@ -1,10 +1,9 @@
 package io.kestrel.core.api.call;
 
-import io.kestrel.core.merge.MergeRules;
-import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.merge.CutExecutor;
+import io.kestrel.core.merge.MergeRules;
 import io.kestrel.core.pool.Refusal;
 import io.kestrel.core.pool.WriteAvailability;
 import io.kestrel.core.proposal.BatchPacer;
@@ -14,6 +13,7 @@ import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.ReplicaState;
+import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.merkle.TreeHead;
 import java.util.List;
@@ -158,14 +158,15 @@ public final class ExecutedState {
   }
 
   /**
-   * Another region's transfer waits for its own batch and then for a cut. The coordinator's batch is
-   * the cut, so its banks can linger for an interval more, and still get their receipts first.
+   * Another region's transfer waits for its own batch and then for a cut. The coordinator's batch
+   * is the cut, so its banks can linger for an interval more, and still get their receipts first.
    */
   private long computeExtraLingerNanos() {
     Topology topology = ledger.getTopology();
     boolean coordinatesOthers =
         topology.clusterIds().size() > 1
-            && MergeRules.getCoordinatorId(topology, executor.getExecutedCut().term()) == getClusterId();
+            && MergeRules.getCoordinatorId(topology, executor.getExecutedCut().term())
+                == getClusterId();
     return coordinatesOthers ? pacer.getIntervalNanos() - pacer.getBaseIntervalNanos() : 0;
   }
 }
