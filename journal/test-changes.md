@@ -181,3 +181,10 @@ A model-run review read the modified and deleted test lines from ec3086a3 to 310
 | `HandoverTest`, `FalseSettlementRepliesTest`, `ArchiveFaults`, `SyncInterceptor`, `BackfillFaults` | Both learners lose their commands, lies start during a read, archives are slow, and runs are withheld. | As strict or stricter |
 | `DeferredVerificationTest`, `RegionReturnTest`, `PaymentIdentityTest` | An expected failure must pass. | Stricter |
 | `FileStorageTest`, `EntryChecker`, `ThinLinkTest`, `ApiProgressTest` | Checks that earlier reviews found weakened are back. | Stricter |
+
+### After the SDK's move to internal packages
+
+| test | change | reason |
+| --- | --- | --- |
+| `ArchitectureTest.packagesHaveNoCycles` | It ignores uses of `client` and `client.internal` by the classes that moved out of `client`. | They were one package before, so none of those uses was checked. The released package must keep both the entry points and the result types. |
+| `SuccessorRefusalTest` | The cases with an unverified successor or a second network epoch use a genesis of rules 4. | One timed out in its set-up: it needs one voter to admit the bank, which an older genesis no longer allows. The assertions are unchanged. |

@@ -20,9 +20,11 @@ A missing, corrupt or foreign index refuses the transfer. A payment file has the
 **Tests.** `BankMigrationTest.possibleResendUnderANewUetrNeedsAConfirmation` and `onlyANewUetrWithATxIdNeedsTheResendIndex`, `UetrOnlyResendTest`, and `payment-identity.test.ts`.
 The other tests of a bank with a history now give their client an empty index; their assertions are unchanged. The simulated `IdentityTraffic` has no pacs.008 payment of an earlier release, so its clients confirm their payments as new.
 
-## Open
+## Two follow-ups
 
-From reading the code, not reproduced: a client assumes a history until f + 1 voters say that the bank started migrated, and the SDK stops asking at the first voter that denies it.
-That used to cost only look-ups. Now such a client refuses a new UETR and `TxId`, since it has no index. The SDK is affected only in an upgraded network. A fix reads the bank's signed identity before that refusal.
+**One voter could turn the check on.** In an upgraded network, the SDK believed the first voter that denied that a bank started migrated. That used to cost only look-ups, but now refused a new bank's UETR and `TxId`.
+Either answer now needs f + 1 matching voters (`SubmissionTest.oneVoterCannotMakeANewBankNeedAResendIndex`). The TypeScript client hears a quorum before it sends, and was not affected.
 
-After this change, `sdk-parity.test.ts` failed in one of two runs, on 2 busy cores. In seed 11 the TypeScript client said unknown for a cycle of claims that the gateway refused. The cause is unknown.
+**`sdk-parity.test.ts` failed once on a busy disk,** with unknown instead of refused. After a conflict, the TypeScript client wrote a refusal for a key that it had only looked up.
+If that write outlasts its timeout of 1 s, the next submission of the key takes it for another process's refusal. The failing sequence matches, but the delay itself was not reproduced.
+A call whose items all have outcomes now writes no refusal.

@@ -190,7 +190,12 @@ export class BankClient {
     );
   }
 
-  private async refusePendingIds({ pendingIds, absentIds }: Submission): Promise<Set<string>> {
+  private async refusePendingIds(submission: Submission): Promise<Set<string>> {
+    const { pendingIds, absentIds, states } = submission;
+    if (states.every(({ outcome }) => outcome)) {
+      // A refusal that is written after its timeout would stop the next submission of its ID.
+      return new Set();
+    }
     // The home of a suspended bank is healthy, so it can tell whether another client paid the ID.
     const needsAbsence = pendingIds.size > 0 && this.cluster.isBankSuspended();
     const ids = [...pendingIds].filter(

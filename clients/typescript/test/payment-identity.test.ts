@@ -9,6 +9,7 @@ import { Cluster } from "../src/cluster.js";
 import { encodeI64, encodeUnsigned } from "../src/codec.js";
 import { SigningContext } from "../src/crypto.js";
 import type { BankClient, Outcome, Transfer } from "../src/index.js";
+import { SentIds } from "../src/sent-ids.js";
 import { createItem, encodeItem, Kind, NO_CONTENT } from "../src/transfer.js";
 import { ScriptedRegion } from "./scripted-region.js";
 
@@ -148,6 +149,14 @@ test("pays under the ID that an interrupted file claimed, but not beside another
   assert.equal(await submitPayment(third, { alternateId: first }), "saved 0");
   assert.equal(await submitPayment(unrecordedId), "saved 0");
   assert.equal(region.paymentCount, 1);
+});
+
+test("records no refusal for a key that a conflict only looked up", async (context) => {
+  const refuseIds = context.mock.method(SentIds.prototype, "refuseIds");
+  recordClaim(second, `alias/${third}`);
+
+  assert.equal(await submitPayment(first, { alternateId: second }), "conflict 25");
+  assert.equal(refuseIds.mock.callCount(), 0);
 });
 
 test("never gives a claim as an outcome", async () => {

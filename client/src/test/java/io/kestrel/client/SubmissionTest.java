@@ -27,6 +27,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SubmissionTest extends ScriptedTestBase {
   private static final Duration ONE_COMMIT = ScriptedCluster.COMMIT_DELAY.plusMillis(20);
@@ -195,6 +197,20 @@ class SubmissionTest extends ScriptedTestBase {
     for (Outcome outcome : List.of(await(conflict), await(bank.submit(changed)))) {
       assertThat(((Outcome.Conflict) outcome).receipt().getTransfer()).isEqualTo(original);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void oneVoterCannotMakeANewBankNeedAResendIndex(int liarIndex) {
+    getHome().getVoters().forEach(voter -> voter.markBanksMigrated());
+    for (int index = 0; index < getHome().getVoters().size(); index++) {
+      if (index != liarIndex) {
+        getHome().getVoters().get(index).markBanksStartedMigrated();
+      }
+    }
+    Transfer transfer = createTransfer(1).withAlternateId(new UUID(7, 7));
+
+    assertThat(await(openBank(createBuilder()).submit(transfer))).isInstanceOf(Outcome.Saved.class);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import io.kestrel.client.scripted.ScriptedNetwork;
 import io.kestrel.client.scripted.ScriptedReplica;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.ServerFrame;
@@ -66,6 +67,7 @@ class SuccessorRefusalTest extends ScriptedTestBase {
   @Test
   void doesNotRefuseAnIdThatWasSavedBeforeTheRetirementWasVerified(@TempDir Path directory) {
     Path path = directory.resolve("client.state");
+    createMigratedNetwork(4, 4);
     proveAbsenceWithFastClocks(path);
     saveAtUnverifiedSuccessor(path);
 
@@ -84,8 +86,18 @@ class SuccessorRefusalTest extends ScriptedTestBase {
     assertUnknown(openBank(createBuilder().stateFile(path)).submit(transfer));
   }
 
+  /** One voter can admit a bank only if its client knows that the bank has no history. */
+  private void createMigratedNetwork(int... voterCounts) {
+    network =
+        new ScriptedNetwork(
+            scheduler,
+            /* hasOnlyMigratedBanks= */ true,
+            index -> "replica-" + index + ":7000",
+            voterCounts);
+  }
+
   private void startNetworkInSecondEpoch() {
-    network = createNetwork(4, 4, 4);
+    createMigratedNetwork(4, 4, 4);
     network.retireCluster(2, 1);
   }
 

@@ -1,5 +1,7 @@
 package io.kestrel.tools;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -24,6 +26,9 @@ class ArchitectureTest {
   private static final String[] DETERMINISTIC_PACKAGES = {
     "io.kestrel.core..", "io.kestrel.consensus..", "io.kestrel.ledger.."
   };
+
+  private static final String SDK_IMPLEMENTATION_PATTERN =
+      "io\\.kestrel\\.client\\.internal\\.((feed|lookup|operator|read|settlement|submission)\\.)?[^.]+";
 
   /** Each package of core uses only those before it. */
   private static final List<String> CORE_PACKAGE_ORDER =
@@ -87,7 +92,15 @@ class ArchitectureTest {
 
   @Test
   void packagesHaveNoCycles() {
-    slices().matching("io.kestrel.(**)").should().beFreeOfCycles().check(CLASSES);
+    // The SDK's released package has both the entry points and the types that they return.
+    slices()
+        .matching("io.kestrel.(**)")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(
+            nameMatching(SDK_IMPLEMENTATION_PATTERN),
+            resideInAnyPackage("io.kestrel.client", "io.kestrel.client.internal"))
+        .check(CLASSES);
   }
 
   @Test

@@ -21,6 +21,7 @@ import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisCluster;
 import io.kestrel.protocol.genesis.GenesisVoter;
 import io.kestrel.protocol.genesis.OperatorSet;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Voter;
@@ -62,6 +63,14 @@ public final class ScriptedNetwork implements FrameTransport {
   /** Creates the regions region-0, region-1 and so on, with these numbers of voters. */
   public ScriptedNetwork(
       Scheduler scheduler, IntFunction<String> addressByReplicaIndex, int... voterCounts) {
+    this(scheduler, /* hasOnlyMigratedBanks= */ false, addressByReplicaIndex, voterCounts);
+  }
+
+  public ScriptedNetwork(
+      Scheduler scheduler,
+      boolean hasOnlyMigratedBanks,
+      IntFunction<String> addressByReplicaIndex,
+      int... voterCounts) {
     this.scheduler = scheduler;
     this.addressByReplicaIndex = addressByReplicaIndex;
     OperatorSet operators = new OperatorSet(1, List.of(generatePublicKey()));
@@ -78,7 +87,10 @@ public final class ScriptedNetwork implements FrameTransport {
           new GenesisCluster("region-" + clusters.size(), "scripted", operators, voters));
       clusters.add(cluster);
     }
-    genesis = new Genesis("test", SnapshotInterval.DEFAULT, operators, definitions);
+    genesis =
+        hasOnlyMigratedBanks
+            ? Genesis.create("test", Rules.V4, SnapshotInterval.DEFAULT, operators, definitions)
+            : new Genesis("test", SnapshotInterval.DEFAULT, operators, definitions);
     signing = new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId());
   }
 

@@ -27,6 +27,7 @@ public final class ScriptedReplica {
   private final List<ScriptedSession> sessions = new ArrayList<>();
   private final List<Request> receivedRequests = new ArrayList<>();
 
+  private boolean haveBanksMigrated;
   private boolean haveBanksStartedMigrated;
   private Function<ClientFrame, @Nullable ServerFrame> callOverride = call -> null;
   private Function<ServerFrame, @Nullable ServerFrame> outputFilter = frame -> frame;
@@ -146,6 +147,14 @@ public final class ScriptedReplica {
   /** Makes it say that no bank has entries of an earlier release. */
   public void markBanksStartedMigrated() {
     haveBanksStartedMigrated = true;
+  }
+
+  public void markBanksMigrated() {
+    haveBanksMigrated = true;
+  }
+
+  boolean haveBanksMigrated() {
+    return haveBanksMigrated;
   }
 
   boolean haveBanksStartedMigrated() {

@@ -218,6 +218,7 @@ public final class ScriptedSession {
     }
     isAuthenticated = true;
     return Acknowledgement.newBuilder()
+        .setBankMigrated(replica.haveBanksMigrated())
         .setBankStartedMigrated(replica.haveBanksStartedMigrated())
         .build();
   }

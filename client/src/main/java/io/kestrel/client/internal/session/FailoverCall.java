@@ -6,9 +6,10 @@ import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -31,6 +32,11 @@ public final class FailoverCall<T> {
      * With false, a reply is a voter's bare consent, and the call ends once f + 1 have given it.
      */
     default boolean isReplyProved() {
+      return true;
+    }
+
+    /** Returns the part of an unproved {@code result} on which the f + 1 voters must agree. */
+    default Object getConsentKey(T result) {
       return true;
     }
   }
@@ -56,7 +62,7 @@ public final class FailoverCall<T> {
   private final Exchange<T> exchange;
   private final CompletableFuture<T> result = new CompletableFuture<>();
   private final FailureTally failures = new FailureTally();
-  private final Set<ReplicaLink> consentingLinks = new HashSet<>();
+  private final Map<ReplicaLink, Object> consentKeysByLink = new HashMap<>();
   private final Deque<CallAttempt> attempts = new ArrayDeque<>();
   private int attemptCount;
   private int failureCount;
@@ -144,12 +150,12 @@ public final class FailoverCall<T> {
       }
       T value = exchange.verifyReply(session, frame);
       close();
-      if (!exchange.isReplyProved() && !countConsent()) {
+      if (!exchange.isReplyProved() && !countConsent(exchange.getConsentKey(value))) {
         // Like a failure, this attempt has ended without a timeout.
         failureCount++;
         scheduleAttempt(
             MIN_BACKOFF_NANOS
-                << Math.min(failureCount - consentingLinks.size(), MAX_BACKOFF_DOUBLINGS));
+                << Math.min(failureCount - consentKeysByLink.size(), MAX_BACKOFF_DOUBLINGS));
         return;
       }
       timer.cancel();
@@ -159,10 +165,11 @@ public final class FailoverCall<T> {
     }
 
     /** Returns whether a correct voter has now consented. */
-    private boolean countConsent() {
-      consentingLinks.add(getLink());
-      consentingLinks.retainAll(session.getLinks());
-      return consentingLinks.size() >= session.getConfiguration().getWeakQuorumSize();
+    private boolean countConsent(Object consentKey) {
+      consentKeysByLink.put(getLink(), consentKey);
+      consentKeysByLink.keySet().retainAll(session.getLinks());
+      return Collections.frequency(consentKeysByLink.values(), consentKey)
+          >= session.getConfiguration().getWeakQuorumSize();
     }
 
     @Override

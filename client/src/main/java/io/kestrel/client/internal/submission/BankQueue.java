@@ -320,16 +320,20 @@ public final class BankQueue {
   /** Its result has the voter's hints on the bank's migration. */
   private final class AdmissionCheck implements FailoverCall.Exchange<Acknowledgement> {
     private final boolean needsMigration;
-    private boolean disablesHistoryCheck;
 
     AdmissionCheck(boolean needsMigration) {
       this.needsMigration = needsMigration;
     }
 
-    /** Only f + 1 voters can turn the {@link HistoryCheck} off. */
+    /** Only f + 1 matching voters can decide whether the {@link HistoryCheck} applies. */
     @Override
     public boolean isReplyProved() {
-      return !disablesHistoryCheck;
+      return !mayHaveHistory();
+    }
+
+    @Override
+    public Object getConsentKey(Acknowledgement acknowledgement) {
+      return acknowledgement.getBankStartedMigrated();
     }
 
     @Override
@@ -349,8 +353,6 @@ public final class BankQueue {
             "bankId=%d has not migrated, so it can submit only plain transfers; run 'kestrel bank migrate' once the network has rules version 4"
                 .formatted(bankId));
       }
-      disablesHistoryCheck =
-          mayHaveHistory() && reply.getAcknowledgement().getBankStartedMigrated();
       return reply.getAcknowledgement();
     }
   }
