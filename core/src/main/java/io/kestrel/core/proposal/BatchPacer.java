@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BatchPacer {
   /** Up to this pressure, the interval is at its floor. */
-  private static final int FLOOR_PRESSURE_PERCENT = 30;
+  private static final int FLOOR_PRESSURE_PERCENT = 20;
 
   private static final int MAX_STRETCH = 5;
 

@@ -29,6 +29,14 @@ class PacingTest {
   }
 
   @Test
+  void moderatePressureHalvesTheBatchRate() {
+    simulation.getBanks().startTraffic(900);
+    simulation.getReplicas().forEach(replica -> replica.setCpuPressurePercent(40));
+
+    assertThat(measureBatchesPerSecond(0)).isBetween(24L, 27L);
+  }
+
+  @Test
   void neitherLyingLeadersNorASlowRegionLowerAnotherRegionsRate() {
     simulation.getBanks().startTraffic(900);
     simulation.getReplicas(1).forEach(replica -> replica.setCpuPressurePercent(SATURATED_PERCENT));
