@@ -149,6 +149,16 @@ class FailoverDeadlineTest {
   }
 
   @Test
+  void silentLeaderOutsideTheCoordinatorIsReplacedWithin220Millis() {
+    startNetwork(1);
+    simulation.findLeader(SINGAPORE).setPaused(true);
+
+    scenario.submitTransfers(FRANKFURT, Duration.ofMillis(220));
+
+    assertThat(simulation.getLog().getCount("view_changed")).isEqualTo(3);
+  }
+
+  @Test
   void newLeaderDoesNotWaitForTheReportOfTheSilentOne() {
     startNetwork(1);
     simulation.findLeader(FRANKFURT).setPaused(true);
