@@ -145,6 +145,26 @@ class RegionReturnTest extends MembershipScenario {
     createNetwork(settings -> settings.withSnapshotInterval(SNAPSHOT_INTERVAL), 4, 4, 4);
     simulation.start();
     runAbsence(Duration.ofSeconds(70), isolateRegion());
+
+    assertLeaderStaysDespiteLateChunks(leaderDelayMillis);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 400})
+  void leaderStaysAlthoughItsFollowersInstallAnOptionalSnapshotFirst(int leaderDelayMillis) {
+    createNetwork(settings -> settings.withSnapshotInterval(SNAPSHOT_INTERVAL), 4, 4, 7);
+    simulation.getLinks().setPacketConditions(PacketConditions.REFERENCE);
+    simulation.start();
+    simulation.runFor(Duration.ofSeconds(3));
+    Cancellable fault = isolateRegion();
+    submitTransfers(Duration.ofSeconds(15));
+    fault.cancel();
+    simulation.getLinks().setPacketConditions(PacketConditions.REFERENCE.withCapacity(5));
+
+    assertLeaderStaysDespiteLateChunks(leaderDelayMillis);
+  }
+
+  private void assertLeaderStaysDespiteLateChunks(int leaderDelayMillis) {
     SimulatedReplica leader = getLeader(SAO_PAULO);
     interceptor.setRule(
         transmission -> {

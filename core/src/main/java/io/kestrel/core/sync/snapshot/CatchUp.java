@@ -94,9 +94,15 @@ public final class CatchUp {
     return download != null || installing;
   }
 
-  /** Returns whether a required snapshot is being installed, or its download advances. */
+  /**
+   * Returns whether this replica is behind a certified snapshot that its peers may install, and no
+   * download of it has stalled.
+   */
   public boolean isInstallationPending() {
-    return isSnapshotNeeded() && (installing || (download != null && !downloadStalled));
+    return installing
+        || (newestCertified != null
+            && newestCertified.manifest().sequence() > schedule.getSequence()
+            && !downloadStalled);
   }
 
   public void onProgress() {
