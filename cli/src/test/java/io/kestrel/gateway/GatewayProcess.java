@@ -67,6 +67,10 @@ final class GatewayProcess implements AutoCloseable {
     process.toHandle().destroy();
   }
 
+  void killProcess() {
+    process.destroyForcibly();
+  }
+
   Path getTokenFile() {
     return tokenFile;
   }

@@ -18,7 +18,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -257,6 +262,60 @@ class Iso20022Test {
     assertPost(payee, "/match", message.replace("Chidi", "Ngozi"), 409, "RJCT AM05");
     assertPost(payee, "/match", message.replace("10.00", "11.00"), 409, "RJCT AM05");
     assertPost(payee, "", message, 400, "RJCT RC01");
+  }
+
+  @Test
+  void killedGatewayLosesAndRepeatsNoPayment() throws Exception {
+    List<UUID> ids = Stream.generate(UUID::randomUUID).limit(1_000).toList();
+    Map<UUID, String> firstPositions = new ConcurrentHashMap<>();
+    try (GatewayProcess gateway = new GatewayProcess(network.getProfileFile(3))) {
+      postPayments(
+          gateway,
+          ids,
+          (id, position) -> {
+            firstPositions.put(id, position);
+            if (firstPositions.size() >= ids.size() / 3) {
+              gateway.killProcess();
+            }
+          });
+    }
+    Map<UUID, String> positions = new ConcurrentHashMap<>();
+    try (GatewayProcess gateway = new GatewayProcess(network.getProfileFile(3))) {
+      postPayments(gateway, ids, positions::put);
+    }
+
+    assertThat(firstPositions.size()).isBetween(ids.size() / 3, ids.size() - 1);
+    assertThat(positions).containsOnlyKeys(ids).containsAllEntriesOf(firstPositions);
+    assertThat(network.runAsBank(3, "account", "balance", 300, "--json").output())
+        .contains("\"balance\":\"-10.00\"");
+  }
+
+  /**
+   * Pays 0.01 EUR per ID from bank 3, in concurrent calls, and passes on the position of each
+   * settled payment.
+   */
+  private static void postPayments(
+      GatewayProcess gateway, List<UUID> ids, BiConsumer<UUID, String> onSettled)
+      throws IOException, InterruptedException {
+    gateway.waitUntilReady();
+    try (ExecutorService executor = Executors.newFixedThreadPool(64)) {
+      for (UUID id : ids) {
+        var _ =
+            executor.submit(
+                () -> {
+                  Reply reply =
+                      gateway.sendPost(
+                          "/v1/iso20022",
+                          createMessage("pacs008", id)
+                              .replace("AAAA", "CCCC")
+                              .replace("10.00", "0.01"));
+                  if (reply.status() == 200) {
+                    onSettled.accept(id, listValues(reply.text(), "ClrSysRef").getFirst());
+                  }
+                  return reply;
+                });
+      }
+    }
   }
 
   /** Three of the payments have one UETR, and two of those have one payer. */

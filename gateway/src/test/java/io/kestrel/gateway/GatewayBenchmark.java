@@ -37,8 +37,8 @@ import org.HdrHistogram.Histogram;
  * gateway, and takes a profile instead of the token file.
  */
 final class GatewayBenchmark {
-  private static final int RAMP_SECONDS = 10;
-  private static final int WARM_UP_SECONDS = 15;
+  private static final int RAMP_SECONDS = 20;
+  private static final int WARM_UP_SECONDS = 35;
 
   private final Queue<Socket> idleSockets = new ConcurrentLinkedQueue<>();
   private final Histogram latencyMillis = new ConcurrentHistogram(3);
@@ -123,9 +123,8 @@ final class GatewayBenchmark {
           LockSupport.parkNanos(scheduledNanos - System.nanoTime());
         }
         executor.execute(() -> measureCall(scheduledNanos, isMeasured));
-        // The rate rises from 1/11 of its target during the ramp.
-        double remainingRamp = Math.max(0, 1 - (offset + warmUpNanos) / (RAMP_SECONDS * 1e9));
-        offset += (long) (intervalNanos * (1 + 10 * remainingRamp));
+        double rateShare = Math.clamp((offset + warmUpNanos) / (RAMP_SECONDS * 1e9), 0.05, 1);
+        offset += (long) (intervalNanos / rateShare);
       }
     }
     System.out.printf(

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a validated payment file against the ledger. */
@@ -49,7 +50,7 @@ final class FileSubmission {
   private int answeredCount;
 
   /** Set by the first failed read. No read follows it, since each would wait for a timeout. */
-  private @Nullable String readFailure;
+  private volatile @Nullable String readFailure;
 
   /** Sends nothing but the first row of a {@code --batch}. */
   FileSubmission(
@@ -290,39 +291,34 @@ final class FileSubmission {
     if (reservationDuration == null) {
       return results;
     }
-    List<CompletableFuture<InstructionResult>> reads =
-        results.stream().map(this::followReservation).toList();
-    return reads.stream().map(CompletableFuture::join).toList();
+    return results.stream()
+        .gather(Gatherers.mapConcurrent(results.size(), this::followReservation))
+        .toList();
   }
 
-  private CompletableFuture<InstructionResult> followReservation(InstructionResult result) {
+  private InstructionResult followReservation(InstructionResult result) {
     if (result.status() != InstructionResult.Status.RESERVED) {
-      return CompletableFuture.completedFuture(result);
+      return result;
     }
     TransferReceipt reservation = requireNonNull(result.receipt());
     long submissionMillis =
         ((Action.Reservation) reservation.getTransfer().action()).deadlineMillis()
             - requireNonNull(reservationDuration).toMillis();
     if (submissionMillis >= startMillis && submissionMillis <= System.currentTimeMillis()) {
-      return CompletableFuture.completedFuture(result);
+      return result;
     }
-    return bank.findReservationEnd(reservation.getPosition())
-        .thenApply(
-            end ->
-                end.map(
-                        entry ->
+    return readLedger(
+            () ->
+                bank.findReservationEnd(reservation.getPosition())
+                    .map(
+                        end ->
                             InstructionResult.createRecorded(
                                 result.instruction(),
-                                entry,
+                                end,
                                 requireNonNull(result.match()),
                                 /* isEarlier= */ true))
                     .orElse(result))
-        .exceptionally(
-            failure ->
-                InstructionResult.createUnsent(
-                    result.instruction(),
-                    InstructionResult.Status.PENDING,
-                    "unknown: " + requireNonNullElse(failure.getCause(), failure).getMessage()));
+        .orElseGet(() -> withdrawResult(result));
   }
 
   /**

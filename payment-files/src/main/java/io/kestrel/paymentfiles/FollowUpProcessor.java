@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -134,7 +135,8 @@ final class FollowUpProcessor {
               .formatted(amount, credit.getTransfer().currency()));
     }
     UUID id =
-        deriveReturnId(
+        deriveId(
+            "return",
             payment,
             order.returnId().isEmpty()
                 ? "amount=" + amount.minorUnits()
@@ -147,12 +149,13 @@ final class FollowUpProcessor {
     }
     Outcome outcome =
         awaitOutcome(
-            bank.returnTransfer(
-                id,
-                credit.getPosition(),
-                amount.minorUnits(),
-                order.code().getBytes(UTF_8),
-                bank.getRecoveryCount()));
+            () ->
+                bank.returnTransfer(
+                    id,
+                    credit.getPosition(),
+                    amount.minorUnits(),
+                    order.code().getBytes(UTF_8),
+                    bank.getRecoveryCount()));
     boolean isEarlier =
         outcome instanceof Outcome.Saved(TransferReceipt receipt)
             && receipt.getResult() == ResultCode.OK
@@ -166,19 +169,21 @@ final class FollowUpProcessor {
   }
 
   /** Executes a pacs.002, and returns the status of the reserved payment. */
-  TransactionStatus answerReservation(FollowUp answer) {
+  TransactionStatus answerReservation(FollowUp answer, String messageId) {
     TransferReceipt reservation = getOriginal(answer);
     boolean isRejection = answer.code().equals(FollowUp.REJECTION_CODE);
-    TransferReceipt latest = incoming.readLatestEntry(reservation);
+    TransferReceipt latest = reservation;
     String note = "";
     if (latest.getResult() == ResultCode.RESERVED) {
-      // A reservation ends once under any IDs. A derived ID would make a failed commit final.
-      UUID id = UUID.randomUUID();
+      // A reservation ends once under any IDs, so a new MsgId may repeat a failed commit.
+      UUID id = deriveId(isRejection ? "rejection" : "commit", reservation, messageId);
       Outcome outcome =
           awaitOutcome(
-              isRejection
-                  ? bank.rejectReservation(id, reservation)
-                  : bank.commitReservation(id, reservation, reservation.getTransfer().amount()));
+              () ->
+                  isRejection
+                      ? bank.rejectReservation(id, reservation)
+                      : bank.commitReservation(
+                          id, reservation, reservation.getTransfer().amount()));
       if (!(outcome instanceof Outcome.Saved(TransferReceipt receipt))) {
         return describeOutcome(outcome);
       }
@@ -211,13 +216,13 @@ final class FollowUpProcessor {
   }
 
   /** Uses the original's recorded ID, which is the same however a resend names the original. */
-  private static UUID deriveReturnId(TransferReceipt original, String suffix) {
+  private static UUID deriveId(String kind, TransferReceipt original, String suffix) {
     return PaymentKeys.deriveKey(
-        "return", original.getBankId() + "," + original.getTransfer().id() + "," + suffix);
+        kind, original.getBankId() + "," + original.getTransfer().id() + "," + suffix);
   }
 
-  private Outcome awaitOutcome(CompletableFuture<Outcome> submission) {
-    Outcome outcome = submission.join();
+  private Outcome awaitOutcome(Supplier<CompletableFuture<Outcome>> submission) {
+    Outcome outcome = Retries.awaitRead(submission, bank.getTimeout());
     outcomeListener.accept(outcome);
     return outcome;
   }

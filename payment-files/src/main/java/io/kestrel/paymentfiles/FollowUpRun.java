@@ -20,7 +20,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -110,7 +109,7 @@ final class FollowUpRun {
     Function<FollowUp, TransactionStatus> handler =
         switch (kind) {
           case RETURN -> processor::returnPayment;
-          case STATUS_REPORT -> processor::answerReservation;
+          case STATUS_REPORT -> answer -> processor.answerReservation(answer, header.messageId());
           default -> startLookup(page);
         };
     return page.stream()
@@ -122,13 +121,17 @@ final class FollowUpRun {
     if (stopStatus != null) {
       return _ -> requireNonNull(stopStatus);
     }
-    CompletableFuture<Verified<Map<UUID, Outcome>>> lookup =
-        bank.findOutcomes(
-            requests.stream()
-                .flatMap(request -> request.ids().listKeys().stream())
-                .distinct()
-                .toList());
-    return request -> processor.readStatus(request, lookup.join());
+    List<UUID> keys =
+        requests.stream().flatMap(request -> request.ids().listKeys().stream()).distinct().toList();
+    try {
+      Verified<Map<UUID, Outcome>> outcomes =
+          Retries.awaitRead(() -> bank.findOutcomes(keys), bank.getTimeout());
+      return request -> processor.readStatus(request, outcomes);
+    } catch (CompletionException exception) {
+      return _ -> {
+        throw exception;
+      };
+    }
   }
 
   private static TransactionStatus runTask(Task task) {

@@ -59,14 +59,15 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
    */
   TransferReceipt readLatestEntry(TransferReceipt payment) {
     return payment.getResult() == ResultCode.RESERVED
-        ? ledger.findReservationEnd(payment.getPosition()).join().orElse(payment)
+        ? ledger.findReservationEnd(payment.getPosition()).orElse(payment)
         : payment;
   }
 
   private TransferReceipt getByKeys(Identifiers.Transaction ids, Route.Side payer) {
     for (UUID key : ids.listKeys()) {
+      int payerBankId = router.getBankId(payer);
       Verified<Optional<TransferReceipt>> answer =
-          bank.findIncomingPayment(router.getBankId(payer), key).join();
+          Retries.awaitRead(() -> bank.findIncomingPayment(payerBankId, key), bank.getTimeout());
       TransferReceipt payment = answer.value().orElse(null);
       if (payment != null && !ids.hasOtherUetr(payment.getTransfer())) {
         return payment;
@@ -104,7 +105,8 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
 
   private @Nullable TransferReceipt findIncomingEntry(long position) {
     try {
-      return bank.getEntry(position).join().value() instanceof TransferReceipt receipt
+      return Retries.awaitRead(() -> bank.getEntry(position), bank.getTimeout()).value()
+                  instanceof TransferReceipt receipt
               && (receipt.getResult() == ResultCode.RESERVED
                   ? receipt.getEntry().getPayeeBankId() == bank.getBankId()
                   : Returns.isReturnable(receipt.getEntry(), bank.getBankId()))

@@ -47,7 +47,7 @@ public interface LedgerClient {
   Directory readDirectory(boolean mustBeCurrent);
 
   /** Finds the commit, rejection or expiry of the reservation at {@code position}. */
-  CompletableFuture<Optional<TransferReceipt>> findReservationEnd(long position);
+  Optional<TransferReceipt> findReservationEnd(long position);
 
   /** Records {@code policy} unless the bank has one. */
   void chooseKeyPolicy(KeyPolicy policy);

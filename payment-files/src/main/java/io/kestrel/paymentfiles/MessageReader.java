@@ -114,7 +114,7 @@ final class MessageReader implements MessageParser.Listener {
   }
 
   private void validateDefinition(String text) {
-    if (!text.contains(getMessageName())) {
+    if (!text.isEmpty() && !text.contains(getMessageName())) {
       throw FieldParser.createError("AppHdr/MsgDefIdr", text, getMessageName());
     }
   }

@@ -1,6 +1,12 @@
 package io.kestrel.paymentfiles;
 
+import io.kestrel.client.KestrelException;
+import io.kestrel.protocol.api.ErrorCode;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -20,5 +26,29 @@ final class Retries {
       answer = call.get();
     }
     return answer;
+  }
+
+  /**
+   * Waits for {@code read}, and repeats it for {@code timeout} while the bank's reads are
+   * throttled, which one large message can cause.
+   */
+  static <T> T awaitRead(Supplier<CompletableFuture<T>> read, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (true) {
+      try {
+        return read.get().join();
+      } catch (CompletionException exception) {
+        boolean isThrottled =
+            exception.getCause() instanceof KestrelException cause
+                && (cause.getCode() == ErrorCode.OVERLOADED
+                    || cause.getCode() == ErrorCode.QUOTA_EXCEEDED);
+        if (!isThrottled
+            || System.nanoTime() - deadlineNanos >= 0
+            || Thread.currentThread().isInterrupted()) {
+          throw exception;
+        }
+        LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(2 * INTERVAL.toNanos()));
+      }
+    }
   }
 }

@@ -14,6 +14,8 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.apache.commons.lang3.CharUtils;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,18 +72,53 @@ public record RowDetails(
   private static List<String> listFractions(List<Detail> details, Predicate<Detail> filter) {
     List<String> fractions = new ArrayList<>();
     for (Detail detail : details) {
-      Matcher fraction = NONZERO_FRACTION.matcher(detail.value());
-      if (filter.test(detail) && NUMBER.matcher(detail.value()).matches() && fraction.find()) {
-        fractions.add(normalizeValue(detail.name()) + "=" + fraction.group(1));
+      if (isNumber(detail.value()) && filter.test(detail)) {
+        Matcher fraction = NONZERO_FRACTION.matcher(detail.value());
+        if (fraction.find()) {
+          fractions.add(normalizeValue(detail.name()) + "=" + fraction.group(1));
+        }
       }
     }
     return fractions;
   }
 
+  private static boolean isNumber(String value) {
+    return !value.isEmpty()
+        && CharUtils.isAsciiNumeric(value.charAt(0))
+        && NUMBER.matcher(value).matches();
+  }
+
   private static String normalizeValue(String value) {
-    if (NUMBER.matcher(value).matches()) {
+    if (isNumber(value)) {
       return new BigDecimal(value.replace(',', '.')).stripTrailingZeros().toPlainString();
     }
+    return StringUtils.isAsciiPrintable(value) ? normalizeAscii(value) : normalizeText(value);
+  }
+
+  /**
+   * Gives the result of {@link #normalizeText} for printable ASCII, without its regular
+   * expressions, which took a fifth of a gateway's time.
+   */
+  static String normalizeAscii(String value) {
+    StringBuilder result = new StringBuilder(value.length());
+    int lastDigitIndex = -1;
+    for (int index = 0; index < value.length(); index++) {
+      char character = value.charAt(index);
+      if (CharUtils.isAsciiNumeric(character)) {
+        if (lastDigitIndex >= 0 && lastDigitIndex < index - 1) {
+          result.append(' ');
+        }
+        result.append(character);
+        lastDigitIndex = index;
+      } else if (CharUtils.isAsciiAlpha(character)) {
+        result.append(Character.toUpperCase(character));
+        lastDigitIndex = -1;
+      }
+    }
+    return result.toString();
+  }
+
+  static String normalizeText(String value) {
     String words =
         PUNCTUATION.matcher(Normalizer.normalize(value, Normalizer.Form.NFC)).replaceAll(" ");
     return IGNORED_SEPARATOR.matcher(words).replaceAll("").toUpperCase(Locale.ROOT);

@@ -4,6 +4,7 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.BankIdentity;
 import io.kestrel.client.Directory;
 import io.kestrel.client.Outcome;
+import io.kestrel.client.ReservationStatus;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
 import io.kestrel.command.Staleness;
@@ -62,15 +63,13 @@ class SdkLedgerClient implements LedgerClient {
   }
 
   @Override
-  public CompletableFuture<Optional<TransferReceipt>> findReservationEnd(long position) {
-    return bank.getReservationStatus(position)
-        .thenApply(
-            status -> {
-              if (status.value().end().isEmpty()) {
-                Staleness.requireCurrent(status);
-              }
-              return status.value().end();
-            });
+  public Optional<TransferReceipt> findReservationEnd(long position) {
+    Verified<ReservationStatus> status =
+        Retries.awaitRead(() -> bank.getReservationStatus(position), bank.getTimeout());
+    if (status.value().end().isEmpty()) {
+      Staleness.requireCurrent(status);
+    }
+    return status.value().end();
   }
 
   @Override

@@ -111,7 +111,7 @@ final class SimulatedLedger {
     }
 
     @Override
-    public CompletableFuture<Optional<TransferReceipt>> findReservationEnd(long position) {
+    public Optional<TransferReceipt> findReservationEnd(long position) {
       throw new UnsupportedOperationException("the simulated ledger has no reservations");
     }
 

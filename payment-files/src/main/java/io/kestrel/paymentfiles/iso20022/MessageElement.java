@@ -28,7 +28,10 @@ public final class MessageElement {
   }
 
   void appendText(char[] characters, int start, int length) {
-    text.append(characters, start, length);
+    // After a child, valid text is only indentation.
+    if (children.isEmpty()) {
+      text.append(characters, start, length);
+    }
   }
 
   void addChild(MessageElement child) {

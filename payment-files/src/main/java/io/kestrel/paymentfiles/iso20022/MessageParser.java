@@ -9,24 +9,19 @@ import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import javax.xml.parsers.ParserConfigurationException;
-import javax.xml.parsers.SAXParserFactory;
 import javax.xml.validation.ValidatorHandler;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 import org.xml.sax.Attributes;
 import org.xml.sax.ContentHandler;
-import org.xml.sax.InputSource;
 import org.xml.sax.Locator;
 import org.xml.sax.SAXException;
 import org.xml.sax.SAXParseException;
-import org.xml.sax.XMLReader;
 import org.xml.sax.ext.Locator2;
 import org.xml.sax.helpers.DefaultHandler;
 import org.xml.sax.helpers.LocatorImpl;
@@ -62,7 +57,6 @@ public final class MessageParser extends DefaultHandler {
           .flatMap(kind -> Stream.of(kind.messageElement, kind.transactionElement))
           .collect(Collectors.toSet());
 
-  private static final String LOCALE_PROPERTY = "http://apache.org/xml/properties/locale";
   private static final int MAX_VIOLATION_LENGTH = 400;
   private static final int MAX_PREFIX_COUNT = 256;
 
@@ -85,6 +79,7 @@ public final class MessageParser extends DefaultHandler {
   private final Map<String, String> namespacesByPrefix = new HashMap<>();
 
   private ContentHandler validator = new DefaultHandler();
+  private @Nullable PooledReader reader;
   private @Nullable MessageType type;
 
   /** The open elements of the current record, outermost first. */
@@ -109,10 +104,8 @@ public final class MessageParser extends DefaultHandler {
 
   /** Reads the whole input. After an exception, {@link #getLine} says where it stopped. */
   public void parseInput(InputStream input) throws IOException, SAXException {
-    XMLReader reader = createReader();
-    reader.setContentHandler(this);
-    reader.setErrorHandler(this);
-    reader.parse(new InputSource(input));
+    reader = PooledReader.acquireReader();
+    reader.parseAndRelease(input, this);
     if (type == null) {
       throw createRootError("the end of the input");
     }
@@ -120,20 +113,6 @@ public final class MessageParser extends DefaultHandler {
 
   public int getLine() {
     return line;
-  }
-
-  private static XMLReader createReader() throws SAXException {
-    try {
-      XMLReader reader = SAXParserFactory.newDefaultNSInstance().newSAXParser().getXMLReader();
-      reader.setFeature("http://apache.org/xml/features/disallow-doctype-decl", true);
-      // Without a DOCTYPE no entity can be declared, so these limits would count only escapes.
-      reader.setProperty("jdk.xml.maxGeneralEntitySizeLimit", "0");
-      reader.setProperty("jdk.xml.totalEntitySizeLimit", "0");
-      reader.setProperty(LOCALE_PROPERTY, Locale.ROOT);
-      return reader;
-    } catch (ParserConfigurationException exception) {
-      throw new IllegalStateException("cannot create the JDK's XML parser", exception);
-    }
   }
 
   @Override
@@ -207,8 +186,7 @@ public final class MessageParser extends DefaultHandler {
 
   private void startValidation(MessageType messageType) throws SAXException {
     type = messageType;
-    ValidatorHandler handler = messageType.getSchema().newValidatorHandler();
-    handler.setProperty(LOCALE_PROPERTY, Locale.ROOT);
+    ValidatorHandler handler = requireNonNull(reader).getValidator(messageType);
     handler.setErrorHandler(this);
     handler.startDocument();
     for (Map.Entry<String, String> mapping : namespacesByPrefix.entrySet()) {
