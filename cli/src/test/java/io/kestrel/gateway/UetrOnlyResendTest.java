@@ -143,6 +143,28 @@ class UetrOnlyResendTest {
     }
   }
 
+  @Test
+  void gatewayComparesPacs008WithTheEarlierPayments() throws IOException, InterruptedException {
+    String message =
+        IsoMessages.createMessage("pacs008", UUID.fromString(LETTER_UUID))
+            .replace("10.00", "1.00")
+            .replace(
+                "<CdtrAgt>", "<DbtrAgtAcct><Id><Othr><Id>1</Id></Othr></Id></DbtrAgtAcct><CdtrAgt>")
+            .replace("<Cdtr>", "<CdtrAgtAcct><Id><Othr><Id>2</Id></Othr></Id></CdtrAgtAcct><Cdtr>");
+    String newId = UUID.randomUUID().toString();
+    try (GatewayProcess gateway = new GatewayProcess(profileFile)) {
+      gateway.waitUntilReady();
+
+      assertPost(gateway, "/v1/iso20022", message, 200, NAME_KEY.toString().replace("-", ""));
+      assertPost(
+          gateway,
+          "/v1/iso20022",
+          message.replace(LETTER_UUID, newId),
+          200,
+          newId.replace("-", ""));
+    }
+  }
+
   private void startWithRulesVersion1() throws IOException {
     Path templateFile = network.getFile("template.toml");
     List<String> names = List.of("lagos-1", "lagos-2", "lagos-3", "lagos-4");

@@ -4,6 +4,7 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.BankIdentity;
 import io.kestrel.client.Directory;
 import io.kestrel.client.Outcome;
+import io.kestrel.client.TransferReceipt;
 import io.kestrel.command.Staleness;
 import io.kestrel.paymentfiles.iso20022.StatusReportWriter;
 import io.kestrel.paymentfiles.iso20022.TransactionStatus.State;
@@ -18,9 +19,13 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.commons.io.output.StringBuilderWriter;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +83,10 @@ public final class MessageService implements AutoCloseable {
    */
   public record Answer(String report, Set<State> states) {}
 
+  private static final long LOOKUP_LINGER_MILLIS = 5;
+
   private final BankClient bank;
+  private final LookupBatcher lookups;
   private final EarlierPayments.Factory earlierPayments;
   private final BankStateCache cache;
 
@@ -86,6 +94,11 @@ public final class MessageService implements AutoCloseable {
     this.bank = bank;
     this.earlierPayments = earlierPayments;
     cache = new BankStateCache(bank);
+    lookups =
+        new LookupBatcher(
+            new SdkLedgerClient(bank)::readPage,
+            CompletableFuture.delayedExecutor(
+                LOOKUP_LINGER_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread));
   }
 
   /**
@@ -190,6 +203,11 @@ public final class MessageService implements AutoCloseable {
         Staleness.requireCurrent(snapshot.directory());
       }
       return getSnapshot().directory().value();
+    }
+
+    @Override
+    Map<UUID, TransferReceipt> readPage(List<UUID> keys) {
+      return lookups.findEntries(keys).join();
     }
 
     @Override

@@ -86,8 +86,12 @@ class SdkLedgerClient implements LedgerClient {
   public Map<UUID, TransferReceipt> findEntries(List<UUID> keys) {
     Map<UUID, TransferReceipt> entries = new HashMap<>();
     lookupSizer.readPages(
-        keys.stream().distinct().toList(),
-        page -> entries.putAll(bank.findEntries(page).join().value()));
+        keys.stream().distinct().toList(), page -> entries.putAll(readPage(page)));
     return entries;
+  }
+
+  /** Looks up at most {@link BankClient#MAX_LOOKUP_COUNT} keys. */
+  Map<UUID, TransferReceipt> readPage(List<UUID> keys) {
+    return Retries.awaitRead(() -> bank.findEntries(keys), bank.getTimeout()).value();
   }
 }

@@ -125,7 +125,9 @@ public final class MessageParser extends DefaultHandler {
     if (type == null && namespacesByPrefix.size() < MAX_PREFIX_COUNT) {
       namespacesByPrefix.put(prefix, namespace);
     }
-    validator.startPrefixMapping(prefix, namespace);
+    if (messageDepth > 0) {
+      validator.startPrefixMapping(prefix, namespace);
+    }
   }
 
   @Override
