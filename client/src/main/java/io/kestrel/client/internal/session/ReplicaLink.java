@@ -120,7 +120,7 @@ public final class ReplicaLink implements FrameListener {
   }
 
   /** Returns by how much the cluster's load extends every time limit of this link. */
-  long getExtraDelayNanos() {
+  public long getExtraDelayNanos() {
     return extraDelayNanos;
   }
 

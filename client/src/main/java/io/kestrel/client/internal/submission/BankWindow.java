@@ -22,6 +22,7 @@ final class BankWindow {
   private int completedCount;
   private int openCount;
   private boolean isLimited;
+  private long periodNanos = PERIOD_NANOS;
 
   private record Completion(long completedNanos, int transferCount) {}
 
@@ -33,8 +34,12 @@ final class BankWindow {
   /**
    * Returns how many of {@code queuedCount} transfers the next request may hold. The limit ends
    * once the window has room for the whole queue.
+   *
+   * @param extraDelayNanos the cluster's extra delay. The period includes it twice, since the
+   *     window shrinks in each round trip that exceeds the period.
    */
-  int computeAllowedCount(int queuedCount, long nowNanos) {
+  int computeAllowedCount(int queuedCount, long extraDelayNanos, long nowNanos) {
+    periodNanos = PERIOD_NANOS + 2 * extraDelayNanos;
     removeOldCompletions(nowNanos);
     int windowCount = Math.max(MIN_WINDOW_TRANSFER_COUNT, completedCount);
     isLimited &= openCount + queuedCount > windowCount;
@@ -62,7 +67,7 @@ final class BankWindow {
 
   private void removeOldCompletions(long nowNanos) {
     while (!completions.isEmpty()
-        && nowNanos - completions.getFirst().completedNanos() > PERIOD_NANOS) {
+        && nowNanos - completions.getFirst().completedNanos() > periodNanos) {
       completedCount -= completions.removeFirst().transferCount();
     }
   }

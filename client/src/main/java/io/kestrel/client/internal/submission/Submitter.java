@@ -298,7 +298,9 @@ public final class Submitter {
     // Otherwise the next retry of the blocked banks would end its linger early.
     blockedBanks.remove(bank);
     int allowedCount =
-        bank.getWindow().computeAllowedCount(bank.getSize(), scheduler.getMonotonicNanos());
+        bank.getWindow()
+            .computeAllowedCount(
+                bank.getSize(), link.getExtraDelayNanos(), scheduler.getMonotonicNanos());
     if (allowedCount == 0) {
       limitedBanks.add(bank);
       return;
