@@ -24,7 +24,7 @@ import java.util.concurrent.TimeUnit;
 public final class DatagramSender {
   private static final long MIN_PATH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Packets that the pacing rate allows within this time leave in one system call. */
+  /** Packets that the pacing rate allows within this time leave in one wake-up. */
   private static final long PACING_QUANTUM_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** Longer than a batch interval, so that a live chain needs no probes. */
