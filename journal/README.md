@@ -11,6 +11,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Who collects the votes](vote-routing.md)
 - [Spending idle cores on fewer message delays](idle-cores.md)
 - [Pacing by CPU pressure](pacing.md)
+- [Goodput under a shortage of CPU](cpu-shortage.md)
 - [The tail at peak](tail-at-peak.md)
 - [Accepting a cut by votes](acceptance-votes.md)
 - [Overlapping heights, syncs and links](overlapping-steps.md)
@@ -223,7 +224,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A look-up of many IDs never completed on a slow link](bugs/slow-link-lookup-never-completes.md)
 - [A lost region's DNS timeouts delayed the dials between healthy regions](bugs/dns-timeouts-block-dials.md)
 - [A lying leader blocked its own replacement while another region's clocks were ahead](bugs/key-reports-block-replacement.md)
-- [A lying leader can ignore the back-pressure windows (open)](bugs/leader-ignores-windows.md)
+- [A lying leader could ignore the back-pressure windows](bugs/leader-ignores-windows.md)
 - [A lying leader has correct voters charge each other](bugs/late-leader-vote-unverified.md)
 - [A lying voter could replay the command of an ended process](bugs/replayed-command-of-ended-process.md)
 - [A member that floods its peers slows them](bugs/flooding-member-slows-peers.md)

@@ -81,7 +81,7 @@ Neither was run on real processes.
 - **Three or more equally heavy banks** in one region meet only the wide window: about 700 ms of ordering delay, or 1 MiB if that takes longer. Only a unit test covers this case.
 - **A healthy network at 250,000 transfers/s or more** was not run. A unit test shows a window of over 12 MB for a chain with 6 MB unordered.
 - **A request is indivisible.** A client without the SDK can keep sending 200 kB requests, each of which occupies a 20 Mbit/s link for 80 ms.
-- **Voters do not enforce the windows.** A lying leader can propose all that a bank has signed. While delays vary by over 40 ms, it can also delay single requests of a bank that
+- **Voters [enforce the windows](bugs/leader-ignores-windows.md) only beyond three times their size.** A lying leader can stay just below that. While delays vary by over 40 ms, it can also delay single requests of a bank that
   has a third of the unordered bytes, as long as it keeps ordering that bank's others. The same holds for a bank above its equal share while the wide window is two thirds full.
 
 ## Empty batches

@@ -29,3 +29,14 @@ older entries now go to the disk, as they would in a ledger of 500 GB.
 
 **Deleting free log files.** A join takes a snapshot out of turn. Two prunes then came close together, and the second deleted every free log file: up to 2.5 GB
 of discards within 3 s on a shared disk, with the probe at 87 ms. The files were then created and filled again. A prune now deletes one.
+
+## The host's writeback
+
+On a quiet 32-core virtual machine, `peak.toml` had a p99 of 350 to 390 ms in most seconds, and 600 to 2,700 ms for 10 to 15 s at a time. We had suspected work that all replicas do at the same position: snapshots, ID runs or segments.
+
+Samples of every thread, each second, refuted that. In a spike without a join, no kind of thread used over 0.7 cores more than usual, event loops lagged by 3 ms, and collections took 10 ms. But every replica's syncs took 100 to 500 ms.
+
+The spikes began every 33 to 36 s. Snapshots come every 30 s, and the guest's dirty pages expire after 600 s. Linux's default is 30 s, checked every 5 s, so we infer that the host writes the virtual disk back.
+The guest's disk statistics agree: the disk takes 700 to 1,050 MB/s, and then only 360 to 440 MB/s for 10 to 15 s, also with direct I/O. The 38 replicas write 320 to 420 MB/s.
+
+**Open.** Only fewer bytes can help on such a machine. Slow syncs of the log could start the compression that a saturated disk gets; that is untried, and so is a run on tmpfs with 32 cores.

@@ -57,3 +57,19 @@ Wrong guesses: the timeout estimator (the term changes once, at 6.1 s), the end 
 An immediate request would save Lagos about 46 of its 543 ms. **Fix.** A live cluster answers each cut with a batch. Once a chain has skipped two cuts and 40 ms, the coordinator's senders push its last 20 ms of batches, up to 256 KiB, to the subscribers of the cuts.
 The coordinator cannot know who lacks them, so every stall costs one more copy, and a link that was recently full gets none. Seed 5 passes unchanged.
 `lastBatchesThatReachOnlyTheCoordinatorCostNoRoundTrip` makes the case on purpose; it had 553 ms without the fix.
+
+## Followers that see no work
+
+A silent leader was suspected after 180 ms in the coordinator, and after 355 ms elsewhere. There it relays the cuts, and its followers forward requests unchecked, so they held no work until their deferred checks began.
+They now also expect a proposal while their chain has unexecuted records. A wrong expectation costs a status query, which a live leader answers.
+
+The coordinator's silence was checked only at ticks of 100 ms. A timer now fires at its deadline.
+
+| highest latency, ms; simulated, five regions of four, 12 seeds | before | after | goal on real machines |
+| --- | --- | --- | --- |
+| Frankfurt's leader goes silent | 449 to 476 | 449 to 458 | 500 |
+| Singapore's leader goes silent | 571 to 631 | 470 to 563 | 500 |
+| Frankfurt is lost | 1,123 to 1,193 | 1,102 to 1,135 | 1,100 |
+
+**Both goals are missed,** and neither change was run on separate machines. A bank whose own voter is the silent one also needs up to 400 ms to notice.
+The coordinator's 375 ms were kept, since they must exceed a change of its leader.

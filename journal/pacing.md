@@ -55,3 +55,41 @@ Two of three runs halve the latency. The cores are still saturated, and the wors
 
 Two properties of such a machine mislead. A run that is the first on a new virtual machine took 40 to 50 s longer, and usually waited for the host's CPUs.
 And all replicas share the disk: `log_sync` took 9 to 34 ms, while `capacity-local.toml` on tmpfs had under 2 ms.
+
+## Fixed intervals within one run
+
+A temporary build switched all replicas' interval and votes every 6 s during `peak.toml`, on a quiet 32-core machine, at about commit `5887b9c8`. Each variant had four turns.
+Latencies are medians over its seconds, for the worst region. Cores include the banks' process.
+
+| interval, ms | votes | p50 / p99, ms | p99 of the best quarter of seconds | cores | pressure |
+| --- | --- | --- | --- | --- | --- |
+| 20 | no | 480 / 687 | 480 | 20.6 | 0.82 |
+| 30 | no | 345 / 381 | 375 | 20.5 | 0.40 |
+| 30 | yes | 378 / 468 | 394 | 23.4 | 0.57 |
+| **40** | no | 343 / 389 | 385 | 18.0 | 0.39 |
+| 60 | no | 610 / 748 | 627 | 14.0 | 0.47 |
+| 60 | yes | 454 / 636 | 493 | 13.8 | 0.46 |
+
+Most turns of 20 and 60 ms fell into [periods of slow syncs](disk-bursts.md#the-hosts-writeback), so those rows say nothing about their intervals.
+
+The law now stretches from a pressure of 0.2, which gives 40 ms here: 2.5 cores less, for 8 ms of p99. A whole run on 32 cores was not repeated with it, nor one with a machine per replica.
+**`acceptance_votes` stays off:** on shared cores it cost 2.9 cores and gained nothing.
+
+On 12 cores, with slow syncs in a third of the run, the p50 was 888 ms at an interval of 60 ms, 852 at 100 and 867 at 170. Agreements took 70 to 85 ms there.
+With the threads on a transfer's path at nice −6, those of the SDK included, it was 739. That needs a privilege, and was not built.
+
+## The steps of the median
+
+Singapore has a floor of 245 ms. These are the means of its stages, with a replacement.
+
+| step, ms | 32 cores, about 30 ms, with 9 s of slow syncs in 30 | 12 cores, 100 ms, tmpfs |
+| --- | --- | --- |
+| a follower's bundle, and the certificate's way back | 16 | 42 |
+| the wait for the region's batch | 25 | 76 |
+| its agreement | 18 | 68 |
+| the wait for the cut, and its agreement | 18 + 17 | 68 + 81 |
+| the wait for an acceptance, and its agreement | 6 + 18 | 26 + 68 |
+| execution | 1 | 15 |
+| median at the bank | 354 | 919 |
+
+Timing the cuts by one region's batches cannot help: all four other regions have a floor of 240 to 250 ms, and each has its own phase. On 12 cores, agreements fill most of the interval, so there is no idle time to align.

@@ -188,3 +188,10 @@ A model-run review read the modified and deleted test lines from ec3086a3 to 310
 | --- | --- | --- |
 | `ArchitectureTest.packagesHaveNoCycles` | It ignores uses of `client` and `client.internal` by the classes that moved out of `client`. | They were one package before, so none of those uses was checked. The released package must keep both the entry points and the result types. |
 | `SuccessorRefusalTest` | The cases with an unverified successor or a second network epoch use a genesis of rules 4. | One timed out in its set-up: it needs one voter to admit the bank, which an older genesis no longer allows. The assertions are unchanged. |
+
+### After voters began to enforce the windows
+
+| test | change | reason |
+| --- | --- | --- |
+| `BackPressureDeadlineTest.overloadDelays…IgnoresTheWindows` | It must pass, with its seed and two more. | Stricter. The one seed of twelve that fails is a new expected failure. |
+| `RequestWindowTest`, `BalanceIndexerTest` | A helper passes a new argument, and a stub can index in pages. | The assertions are unchanged. |

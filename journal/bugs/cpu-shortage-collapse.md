@@ -106,3 +106,8 @@ A model-run test offered four voters 2,500 transfers/s for 19 s, and 40% more as
 had no outcome 60 s later, most of them new transfers. Without the retries, all had one. The cause is unknown.
 
 On three cores of a less busy machine, everything was saved, at a p99 of 376 ms against 2,804 ms for 0.3.0 (one run each). So the collapse needs a shortage of CPU too.
+
+## Refusals by the SDK
+
+Most refusals that remained came from the SDK's windows and resends. [Goodput under a shortage of CPU](../cpu-shortage.md) has the causes and the runs.
+`FailoverTest`, `RequestWindowTest`, `BankWindowTest`, `BalanceIndexerTest` and `PacingTest` cover the changes.

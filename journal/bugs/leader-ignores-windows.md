@@ -1,13 +1,24 @@
-# A lying leader can ignore the back-pressure windows (open)
+# A lying leader could ignore the back-pressure windows
 
 **Found by** a model-run analysis of [back-pressure](../back-pressure.md).
 
-**Symptom.** The leader proposes all that an overloading bank has signed. Its chain then queues on thin links, which delays every region's receipts. No answer is wrong.
+**Symptom.** The leader proposed all that an overloading bank had signed. Its chain then queued on thin links, which delayed every region's receipts. No answer was wrong.
 In the simulator, other banks waited 3.8 s instead of under 0.5 s, after 3 s of twice the links' capacity.
 
-**Cause.** Each replica derives the windows from the delays that it measures, so voters cannot tell what the leader's should be.
+**Cause.** Each replica derives the windows from the delays that it measures, so voters cannot tell exactly what the leader's should be.
 
-**An attempt that was removed.** Followers suspected a leader after 8 batches that added to three times their congestion window, while cuts were 240 ms late. No correct leader was suspected in 20 seeds, and the liar was replaced within 1.5 s.
-But other banks' receipts took 0.9 s after 3 s of overload, and 2.0 s after 6 s. So the full links do not drain after that change of leader; we did not find out why. Operators can remove the member, or suspend the bank.
+**Fix.** A voter suspects a leader whose certified batches exceed three times the voter's own windows twice, at least 100 ms apart. That includes the window for an overdue batch, which applies before any cut is late.
+The voter still votes, since the cuts that would drain the queue may need its cluster's acceptances.
 
-**Tests.** `BackPressureDeadlineTest.overloadDelaysOnlyItsSourceAlthoughTheLeaderIgnoresTheWindows`, expected to fail.
+| rule | the liar is replaced after | other banks' receipts from 2.5 s on |
+| --- | --- | --- |
+| 8 batches beyond three times the window, while cuts are 240 ms late | 1.5 s | 0.9 s |
+| twice beyond four times the windows | 0.8 s | under 500 ms in 4 of 6 seeds |
+| twice beyond three times (chosen) | not traced | under 500 ms in 11 of 12 seeds |
+
+The chain reaches about 2.7 times the smallest window before any leader sees the queue, so a lower factor would blame correct ones.
+
+**Open.** In the remaining seed, the third region's own receipts take 850 ms. No commit waits for that region, so no sender sees its queue. The other two regions have recovered by then.
+A liar can also stay just under three times the windows.
+
+**Tests.** `BackPressureDeadlineTest.overloadDelaysOnlyItsSourceAlthoughTheLeaderIgnoresTheWindows` passes. `everyRegionRecoversAtOnceFromALeaderThatIgnoredTheWindows` has that seed, and is expected to fail.

@@ -8,4 +8,12 @@ so they rejected it as invalid and replaced it. No answer was wrong.
 **How it was seen.** `ActivationTest.certifiedCancellationPreventsTheActivationBeforeItExecutes` failed at commit 6bd8c8f2, which kept a returning chain's backup route for longer.
 That change also applied inside the returning region, where it has no use. Limiting it to the other regions makes the test pass, but only by changing the schedule.
 
-**Open.** Abstaining would not help: without a quorum, the leader is replaced after a timeout instead. The leader should propose nothing while its region fetches a snapshot.
+**Fix.** A leader proposes nothing while it is behind a certified snapshot that it knows of, and a follower in that state expects no proposal. A stalled download ends the wait, since execution may need the region's batches.
+Abstaining would not have helped: without a quorum, the leader is replaced after a timeout instead.
+
+The first version waited only for a required snapshot. A real region of 40 then replaced four leaders, whose followers had installed snapshots first.
+Over 18 simulated returns of 7 voters, on links of 2 to 100 Mbit/s, that version had 9 changes of leader, and the final one has 3.
+
+**Open.** Those three were on links of 2 and 5 Mbit/s, and were not traced. A leader is still replaced if it needs over 750 ms longer than its followers, or has not yet heard of the snapshot.
+
+**Tests.** The two cases `RegionReturnTest.leaderStaysAlthough…`.

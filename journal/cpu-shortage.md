@@ -1,0 +1,55 @@
+# Goodput under a shortage of CPU
+
+**Problem.** On 12 saturated cores, the three large regions of `peak.toml` refused 6 to 23% of their transfers. Lagos and Sydney refused none, and had about half the latency.
+The replicas' stages explained 1.0 s of São Paulo's 1.8 s, so the rest was in the SDK.
+
+## Causes
+
+Each rule assumed that a receipt takes under a second, and made things worse once it did not. We found them by reading, guided by each thread's time on a core and in the run queue.
+
+| cause | effect | change |
+| --- | --- | --- |
+| The SDK's window shrank whenever latency was 400 ms above its lowest, whatever the reason. Its minimum of 256 counted a request once more per 32 transfers. | At most 8,192 transfers per round trip: too few for 12,000/s above 680 ms, and enough for 2,000/s. | The minimum is 256 requests with up to about 65,000 transfers. |
+| The window measured its lowest latency again only while at most 256 were open, counted by weight. | Large requests overshoot that. | It counts requests. |
+| The resend timeout followed the (f + 1)-th highest latency of the voters. A connection uses two voters, so from f = 2 on it stayed at 750 ms. | Up to 320 requests a second went to other voters, which had to compile their client path, look the IDs up and prove them. | Voters report an *extra delay*, and the (f + 1)-th highest extends the SDK's limits. |
+| A voter that was silent for 200 to 400 ms lost all its open requests to the next. | The same. | The same. |
+| A bank that had exceeded its quota could have open only the receipts of the last second. | By arithmetic, its window halves in each round trip of 2 s. | The extra delay extends that second. |
+| The balance index waits while the ledger grows fast. A stall looked like a low rate. | All replicas indexed their whole lag at once. In one stall, maintenance threads took 2 cores for 6 s instead of 0.6. | Under pressure it catches up no faster than the rate at which it would wait. |
+| Waiting for a core looked like pauses or a slow disk. | Leaders handed over to voters that had yet to compile a leader's code: 28 of the 44 suspicions of one run, without those for closed connections. | No such drain from a median pressure of 1.5. |
+
+The extra delay comes from the batch interval, the event loop's lag and the syncs. The age of the oldest unordered batch would be more direct, but it reaches 800 ms in an idle network, and would have delayed failovers there.
+
+## Options not built
+
+- **A longer interval while the event loop lags,** as in 0.3.0, was our first suspect. The refusals ended without it. [Pacing](pacing.md#fixed-intervals-within-one-run) has longer intervals on 12 cores.
+- **A lowest latency that expires,** as in BBR. Each connection would take the others' queue for its base, and overload would end at the longest allowed queue.
+
+## Measurements
+
+The changes were not timed one by one. `peak.toml` was cut to 30 s of warm-up and 45 to 59 s with one replacement, on 12 cores of a machine whose other cores were busy. These are single runs, and they did not alternate.
+
+| code | refused after the warm-up | worst p50 / p99, ms |
+| --- | --- | --- |
+| `83c5af03` | 17%; 8.6% | 3,393; 1,783 / infinite, with stalls of 11 s in the warm-up |
+| the first four rows above, at a load average over 100 | 0.1% | 1,818 / 4,150 |
+| the first four and the balance index, while other work held the disk's syncs at up to 1.5 s | 1.1% | 2,147 / infinite |
+| `fefd4699`, on tmpfs | 0 | 919 / 1,890 |
+
+The third row also varied the interval and the threads' priorities.
+
+| other workload | before | after |
+| --- | --- | --- |
+| `smoke.toml` on 2 cores, one run each | 7.6% refused | none |
+| `smoke.toml` on 3 cores of a quiet machine | refusals in 2 of 6 earlier runs, on a busier machine | none in 6; p99 692 to 821 ms |
+| `faults/lost-disks.toml` on 3 cores of that machine | | 3 of 3 pass both checkers; 921 to 927 saved a second |
+| Four voters and their banks on 2 cores, 16,000/s and 40% more as retries among 1.1 million old IDs; one run each | 32% refused | 0.8% refused, at a median of 13.7 s |
+| `overload.toml` on 5 cores, one run | | 11,700 to 16,700 receipts a second after the first 3 s of the overload; normal latency within 4 s of its end |
+
+No submission lacked an outcome in either run with retries, so that earlier symptom was not reproduced.
+
+## What still limits it
+
+- In the first 15 s of load, the compilers take 3 to 5.4 of the 12 cores. The network then cannot save 40,000/s, and refuses for about 25 s.
+- Afterwards the cores stay saturated. The busiest replica threads and the SDK's threads are runnable for 85 to 90% of the time, and get 0.12 to 0.2 cores each.
+- A request stays in the window until its last retry is proved, so many old retries delay the same connection's new transfers.
+- The TypeScript client ignores the extra delay.
