@@ -3,6 +3,7 @@ package io.kestrel.core.api;
 import io.kestrel.core.api.call.ExecutedState;
 import io.kestrel.core.api.call.FrameSink;
 import io.kestrel.core.api.checkpoint.CheckpointCertifier;
+import io.kestrel.core.api.checkpoint.CheckpointSampler;
 import io.kestrel.core.api.checkpoint.StatementSigner;
 import io.kestrel.core.api.operator.OperatorCommands;
 import io.kestrel.core.api.operator.OperatorReads;
@@ -91,12 +92,15 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
   private final Scheduler scheduler;
   private final ExecutedState state;
   private final CheckpointCertifier certifier;
+  private final CheckpointSampler sampler = new CheckpointSampler();
+  private final CutExecutor executor;
   private final CallRouter router;
   private final SessionTable sessions;
   private final BatchPacer pacer;
   private final BalanceIndexer balanceIndexer;
   private long executedTimeMillis;
   private boolean refusesWrites;
+  private boolean checkpointSkipped;
 
   public ClientService(
       SigningContext signing, Backend backend, ReplicaStorage storage, Environment environment) {
@@ -123,6 +127,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
             (peer, message) -> environment.network().send(peer, Topic.CHECKPOINTS, message),
             environment.diagnostics());
     ReadSteps steps = new ReadSteps(state, certifier, store, environment);
+    this.executor = backend.executor();
     this.pacer = backend.pacer();
     this.balanceIndexer = new BalanceIndexer(storage.balanceIndex(), store, environment.workers());
     StatementReads statements =
@@ -190,7 +195,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
 
   /** Starts the timers, once the replica has recovered its state and started its network. */
   public void start() {
-    advanceCheckpoint();
+    advanceCheckpoint(/* selected= */ true);
     scheduler.schedulePeriodically(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), this::onTick);
   }
 
@@ -258,7 +263,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
     if (endsNetworkEpoch) {
       dropRevokedAccess();
     }
-    advanceCheckpoint();
+    advanceCheckpoint(sampler.selectCut(cut.timestampMillis(), executor.getUnexecutedNanos()));
     router.steps().onExecutionAdvanced();
     balanceIndexer.startUpdate();
     if (updateWriteRefusal() || endsNetworkEpoch) {
@@ -270,11 +275,15 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
   public void onRestored() {
     router.submissions().onRestored();
     dropRevokedAccess();
-    advanceCheckpoint();
+    advanceCheckpoint(/* selected= */ true);
     router.steps().onExecutionAdvanced();
   }
 
   private void onTick() {
+    if (checkpointSkipped) {
+      // The last cut may have no successor.
+      advanceCheckpoint(/* selected= */ true);
+    }
     certifier.onTick();
     balanceIndexer.onTick(
         scheduler.getMonotonicNanos(),
@@ -285,7 +294,8 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
     sessions.onTick(updateWriteRefusal());
   }
 
-  private void advanceCheckpoint() {
+  private void advanceCheckpoint(boolean selected) {
+    checkpointSkipped = !selected;
     Configuration configuration = state.findConfiguration();
     if (configuration == null) {
       return;
@@ -293,6 +303,9 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
     if (!certifier.isCurrentEpoch(configuration.epoch())) {
       // Clients learn of the new epoch now, so no later receipt may use the ended one.
       certifier.advance(configuration, state.getTreeHead());
+      return;
+    }
+    if (!selected) {
       return;
     }
     state.computeTreeHead(
