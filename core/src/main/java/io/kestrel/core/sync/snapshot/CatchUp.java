@@ -231,12 +231,9 @@ public final class CatchUp {
     return download;
   }
 
-  /** Local peers hold the same bytes as the signers of another region, and are nearer. */
   private void requestChunks(SnapshotDownload current) {
     List<PublicKey> preferredPeers =
-        downloadSigners.stream().anyMatch(directory::isLocalPeer)
-            ? downloadSigners
-            : directory.getLocalPeers().stream().filter(directory::isResponsive).toList();
+        downloadSigners.stream().filter(directory::isLocalPeer).toList();
     current.requestChunks(preferredPeers, downloadSigners);
   }
 }

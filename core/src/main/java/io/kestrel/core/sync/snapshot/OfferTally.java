@@ -66,7 +66,7 @@ final class OfferTally {
         .orElse(null);
   }
 
-  private List<PublicKey> listSigners(SnapshotManifest manifest) {
+  List<PublicKey> listSigners(SnapshotManifest manifest) {
     return offers.entrySet().stream()
         .filter(offer -> offer.getValue().manifests().contains(manifest))
         .map(Map.Entry::getKey)

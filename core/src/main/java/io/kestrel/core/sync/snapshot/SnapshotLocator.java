@@ -5,6 +5,7 @@ import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.sync.message.SnapshotManifest;
 import io.kestrel.core.sync.message.SnapshotOffer;
 import io.kestrel.core.sync.message.SyncMessage;
 import io.kestrel.core.sync.message.SyncRequest;
@@ -23,6 +24,7 @@ import io.kestrel.protocol.membership.Voter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,7 +41,8 @@ import java.util.function.Function;
  *       It also asks a voter and a seed for configuration proofs, since the voters may have
  *       changed. The proofs before a pinned configuration are left to {@code ProofBackfill}.
  *   <li>An offer of a later epoch makes it ask that voter for the proofs. An offer of a newer
- *       snapshot makes it poll the other voters. No claim has any further effect.
+ *       snapshot than any certified one makes it poll the other voters. No claim has any further
+ *       effect.
  *   <li>A manifest counts once f + 1 voters of a proved configuration have signed it.
  *   <li>The other clusters include those that the {@link AdditionFollower} has proved.
  * </ol>
@@ -47,6 +50,10 @@ import java.util.function.Function;
 public final class SnapshotLocator {
   private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int POLLED_VOTER_COUNT = 2;
+
+  /** Each polled voter of another cluster costs a TLS handshake. */
+  private static final int MAX_SOURCE_VOTER_COUNT = 48;
+
   private static final int MAX_SEED_PEER_COUNT = 16;
 
   private final SigningContext signing;
@@ -162,9 +169,20 @@ public final class SnapshotLocator {
       seedPeers.forEach(additions::pollPeer);
     }
     if (!remoteClusterIds.isEmpty() && !(ownClusterListed && ownClusterOnly)) {
-      pollCluster(
-          selectInRotation(remoteClusterIds, roundIndex), roundIndex / remoteClusterIds.size());
+      List<Integer> polledIds =
+          expectsDownload ? limitVoterCount(remoteClusterIds) : remoteClusterIds;
+      pollCluster(selectInRotation(polledIds, roundIndex), roundIndex / polledIds.size());
     }
+  }
+
+  /** Returns the shortest prefix that has {@link #MAX_SOURCE_VOTER_COUNT} voters, or else all. */
+  private List<Integer> limitVoterCount(List<Integer> clusterIds) {
+    int clusterCount = 0;
+    int voterCount = 0;
+    while (clusterCount < clusterIds.size() && voterCount < MAX_SOURCE_VOTER_COUNT) {
+      voterCount += getNewestConfiguration(clusterIds.get(clusterCount++)).voters().size();
+    }
+    return clusterIds.subList(0, clusterCount);
   }
 
   /** A member's links carry agreement, and must not pass through a bootstrap address's proxy. */
@@ -177,7 +195,9 @@ public final class SnapshotLocator {
     OfferTally tally = getTally(clusterId);
     List<PublicKey> voters = listOtherVoters(tally);
     int polledCount =
-        expectsDownload ? tally.getConfiguration().getQuorumSize() : POLLED_VOTER_COUNT;
+        expectsDownload && clusterId != settings.clusterId()
+            ? tally.getConfiguration().getQuorumSize()
+            : POLLED_VOTER_COUNT;
     for (int step = 0; step < polledCount; step++) {
       requestOffer(selectInRotation(voters, pollIndex * POLLED_VOTER_COUNT + step), tally);
     }
@@ -236,12 +256,30 @@ public final class SnapshotLocator {
       requestProofs(voter, configuration.clusterId());
     } else if (!offer.manifests().isEmpty()) {
       tally.addVerified(voter, offer);
-      pollAllVoters(tally);
+      if (offer.manifests().stream().anyMatch(this::isNewerThanCertified)) {
+        pollAllVoters(tally);
+      }
       CertifiedSnapshot certified = tally.findNewestCertified();
       if (certified != null && certified.manifest().sequence() > schedule.getSequence()) {
-        onCertified.accept(certified);
+        onCertified.accept(addLocalSigners(certified));
       }
     }
+  }
+
+  private boolean isNewerThanCertified(SnapshotManifest manifest) {
+    return tallies.values().stream()
+        .map(OfferTally::findNewestCertified)
+        .allMatch(found -> found == null || found.manifest().sequence() < manifest.sequence());
+  }
+
+  /** Local voters that offer the same manifest hold the same bytes, and are nearer. */
+  private CertifiedSnapshot addLocalSigners(CertifiedSnapshot certified) {
+    Set<PublicKey> signers = new LinkedHashSet<>(certified.signers());
+    OfferTally local = tallies.get(settings.clusterId());
+    if (local != null) {
+      signers.addAll(local.listSigners(certified.manifest()));
+    }
+    return new CertifiedSnapshot(certified.manifest(), List.copyOf(signers));
   }
 
   private void requestProofs(PublicKey peer, int clusterId) {
