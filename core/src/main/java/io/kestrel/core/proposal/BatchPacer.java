@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The least time between a cluster's batches. Each batch costs every replica of the network a fixed
- * amount of work, so the interval is proportional to the cluster's CPU pressure, between a floor
- * and a cap. See journal/pacing.md.
+ * amount of work, so the interval grows with the cluster's CPU pressure, between a floor and a cap.
+ * See journal/pacing.md.
  */
 public final class BatchPacer {
   /** Up to this pressure, the interval is at its floor. */
@@ -51,8 +51,12 @@ public final class BatchPacer {
 
   public long getIntervalNanos() {
     long baseNanos = getBaseIntervalNanos();
-    return Math.clamp(
-        baseNanos * pressurePercent / FLOOR_PRESSURE_PERCENT, baseNanos, getMaxIntervalNanos());
+    // Each millisecond costs a transfer the same in any network, so the slope ignores the floor.
+    long stretchNanos =
+        configuredIntervalNanos
+            * (pressurePercent - FLOOR_PRESSURE_PERCENT)
+            / FLOOR_PRESSURE_PERCENT;
+    return Math.clamp(baseNanos + stretchNanos, baseNanos, getMaxIntervalNanos());
   }
 
   /**
