@@ -37,6 +37,9 @@ public final class ChainStore {
 
   private final NavigableMap<Integer, Chain> chains = new TreeMap<>();
 
+  /** The same chains by cluster ID. A round makes a look-up for each pair of clusters. */
+  private @Nullable Chain[] chainIndex = new Chain[0];
+
   /**
    * By cluster ID and height, the batches in the log that the snapshot of the last restart covers
    * or has retired. This replica may be the only one with their certificates, and its snapshot
@@ -73,9 +76,21 @@ public final class ChainStore {
     return chain != null && chain.getTip().header().isCut();
   }
 
+  /** Returns whether most chains have just resumed, so that this region was the absent one. */
+  public boolean isOwnRegionReturning() {
+    long nowNanos = scheduler.getMonotonicNanos();
+    int returningCount = 0;
+    for (Chain chain : chains.values()) {
+      returningCount += chain.isReturning(nowNanos) ? 1 : 0;
+    }
+    // The own chain resumes too if only this replica was absent.
+    Chain own = findOwnChain();
+    return returningCount > chains.size() / 2 && own != null && !own.isReturning(nowNanos);
+  }
+
   /** Returns the replica's own chain, or null while its cluster is not part of the network. */
   public @Nullable Chain findOwnChain() {
-    return chains.get(ownClusterId);
+    return findChain(ownClusterId);
   }
 
   /** Returns the timestamp of the own chain's newest certified batch, executed or not; else 0. */
@@ -85,11 +100,11 @@ public final class ChainStore {
   }
 
   public @Nullable Chain findChain(int clusterId) {
-    return chains.get(clusterId);
+    return clusterId >= 0 && clusterId < chainIndex.length ? chainIndex[clusterId] : null;
   }
 
   public Chain getChain(int clusterId) {
-    Chain chain = chains.get(clusterId);
+    Chain chain = findChain(clusterId);
     if (chain == null) {
       throw new InvariantViolation("no chain with clusterId=" + clusterId);
     }
@@ -103,7 +118,7 @@ public final class ChainStore {
 
   /** Returns the height of a chain, or -1 if this replica does not follow it. */
   public long getHeight(int clusterId) {
-    Chain chain = chains.get(clusterId);
+    Chain chain = findChain(clusterId);
     return chain == null ? -1 : chain.getHeight();
   }
 
@@ -121,7 +136,7 @@ public final class ChainStore {
 
   /** Returns the batch at {@code height} if this replica can serve it, or null. */
   public @Nullable LoggedBatch findLoggedBatch(int clusterId, long height) {
-    Chain chain = chains.get(clusterId);
+    Chain chain = findChain(clusterId);
     if (chain != null && height > chain.getBaseHeight() && height <= chain.getHeight()) {
       ChainLink link = chain.getLink(height);
       Certificate certificate = link.getTip().certificate();
@@ -142,7 +157,7 @@ public final class ChainStore {
 
   /** Returns the header of {@code cut}, or null if that is not held or is no such cut. */
   public @Nullable BatchHeader findCutHeader(CutId cut) {
-    Chain chain = chains.get(cut.clusterId());
+    Chain chain = findChain(cut.clusterId());
     BatchHeader header =
         chain != null && chain.holdsHeight(cut.height()) ? chain.getHeader(cut.height()) : null;
     return header != null && header.isCut() && header.merge().acceptedCut().equals(cut)
@@ -188,7 +203,7 @@ public final class ChainStore {
    * indexed.
    */
   public void appendReplayed(CertifiedBatch certified, LogLocation location) {
-    Chain chain = chains.get(certified.getHeader().clusterId());
+    Chain chain = findChain(certified.getHeader().clusterId());
     if (chain != null && chain.isExtendedBy(certified.getHeader())) {
       appendLink(chain, certified, location, /* restored= */ true);
     } else if ((chain == null || certified.getHeader().height() <= chain.getBaseHeight())
@@ -203,7 +218,7 @@ public final class ChainStore {
 
   /** Starts or moves a chain so that it holds {@code header}, whose batch has executed. */
   public void advanceTo(BatchHeader header, Configuration nextConfiguration) {
-    Chain chain = chains.get(header.clusterId());
+    Chain chain = findChain(header.clusterId());
     if (chain != null && chain.getHeight() >= header.height()) {
       InvariantViolation.check(
           !chain.holdsHeight(header.height()) || chain.getHeader(header.height()).equals(header),
@@ -221,6 +236,12 @@ public final class ChainStore {
         new Chain(
             new ChainLink(
                 tip, LogLocation.NONE, arrivalNanos, /* restored= */ true, header.height())));
+    rebuildIndex();
+  }
+
+  private void rebuildIndex() {
+    chainIndex = new Chain[chains.isEmpty() ? 0 : chains.lastKey() + 1];
+    chains.forEach((clusterId, chain) -> chainIndex[clusterId] = chain);
   }
 
   /** Returns the payload of a batch above its chain's base, reading the log if it is not cached. */
@@ -262,6 +283,7 @@ public final class ChainStore {
       if (isRetired.test(chain.getClusterId())) {
         chain.removeBelow(Long.MAX_VALUE).forEach(this::releasePayload);
         chains.values().remove(chain);
+        rebuildIndex();
         importedHashes.remove(chain.getClusterId());
       } else {
         chain
@@ -346,7 +368,10 @@ public final class ChainStore {
   }
 
   private void recordImportedHashes(BatchHeader header, List<Hash> hashes) {
-    getImportedHashes(header.clusterId()).headMap(header.height(), true).clear();
+    NavigableMap<Long, Hash> listed = getImportedHashes(header.clusterId());
+    if (!listed.isEmpty()) {
+      listed.headMap(header.height(), true).clear();
+    }
     ChainHeights imports = header.imports();
     for (int index = 0; index < hashes.size(); index++) {
       int clusterId = imports.getClusterIdAt(index);

@@ -35,9 +35,11 @@ public final class ImportRules {
 
   /** Returns whether this replica holds all that {@code header} imports of the listed chains. */
   public boolean holdsImports(BatchHeader header, Topology topology) {
-    for (int clusterId : topology.clusterIds()) {
-      long height = header.imports().getHeight(clusterId);
-      if (height > 0 && chains.getHeight(clusterId) < height) {
+    ChainHeights imports = header.imports();
+    for (int index = 0; index < imports.getCount(); index++) {
+      int clusterId = imports.getClusterIdAt(index);
+      if (imports.getHeightAt(index) > Math.max(0, chains.getHeight(clusterId))
+          && topology.clusterIds().contains(clusterId)) {
         return false;
       }
     }

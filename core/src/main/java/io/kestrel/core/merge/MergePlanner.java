@@ -54,7 +54,9 @@ final class MergePlanner {
     MergePlan full = createPlan(parent, topology, complainedTerm, _ -> true);
     MergeFields merge = full.merge();
     int coordinatorId = MergeRules.getCoordinatorId(topology, merge.term());
-    if (coordinatorId == parent.clusterId() || changesTerm(parent.merge(), merge)) {
+    if (coordinatorId == parent.clusterId()
+        || changesTerm(parent.merge(), merge)
+        || (importAll && chains.getChains().stream().noneMatch(executor::isReturning))) {
       return full;
     }
     return createPlan(
