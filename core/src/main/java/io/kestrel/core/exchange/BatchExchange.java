@@ -45,12 +45,11 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
   /** A large network has many routes, and updates them less often. */
   private static final int MAX_TICKS_PER_UPDATE = 4;
 
-  private final SigningContext signing;
+  private final ExchangeContext context;
   private final ChainStore chains;
   private final PeerDirectory directory;
   private final ClusterClock clock;
   private final Environment environment;
-  private final WideAreaPayloads payloads;
   private final LagTracker lag;
   private final WarmUpTracker warmUp;
   private final RoundTripTable roundTrips;
@@ -74,12 +73,10 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
       PeerDirectory directory,
       ClusterClock clock,
       Environment environment) {
-    this.signing = signing;
     this.chains = chains;
     this.directory = directory;
     this.clock = clock;
     this.environment = environment;
-    this.payloads = payloads;
     this.lag = new LagTracker(chains, directory);
     this.warmUp =
         new WarmUpTracker(chains.getOwnClusterId(), directory, lag, environment.scheduler());
@@ -89,6 +86,22 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
     this.forwarder = new StalledChainForwarder(chains, directory, publisher);
     this.urgency = new BatchUrgency(chains, timing, publisher::hasSubscribers);
     this.spreader = new LocalSpreader(chains, directory, lag, timing, urgency, environment);
+    this.context =
+        new ExchangeContext(
+            payloads,
+            signing,
+            chains,
+            directory,
+            timing,
+            lag,
+            warmUp,
+            urgency,
+            roundTrips,
+            spreader,
+            this::countOpenFetches,
+            this::isLinkLimited,
+            this::scheduleRepair,
+            environment);
   }
 
   /** Starts after the replay of the log. */
@@ -179,7 +192,10 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
 
   @Override
   public void recordClaim(PublicKey peer, int clusterId, long height) {
-    runIfFollowed(true, clusterId, follower -> follower.getRepairer().recordClaim(peer, height));
+    Chain chain = chains.findChain(clusterId);
+    if (chain != null && height > chain.getHeight()) {
+      getFollower(clusterId).getRepairer().recordClaim(peer, height);
+    }
   }
 
   @Override
@@ -240,7 +256,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
       clock.recordReport(sender, status.wallClockMillis());
       warmUp.recordUptime(sender, status.uptimeMillis());
       warmUp.recordDeclaration(sender, status.deprioritized());
-      lag.recordHeights(sender, heights);
+      lag.recordHeights(sender, heights, timing.getMaxLagBatchCount());
       directory.recordDeprioritized(sender, warmUp.isDeprioritized(sender));
       directory.recordDeprioritized(
           directory.getIdentityKey(), warmUp.isDeprioritized(directory.getIdentityKey()));
@@ -325,7 +341,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
   }
 
   private ChainFollower getFollower(int clusterId) {
-    return followers.computeIfAbsent(clusterId, this::createFollower);
+    return followers.computeIfAbsent(clusterId, id -> new ChainFollower(id, context));
   }
 
   private int countOpenFetches(PublicKey peer) {
@@ -338,23 +354,5 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
   private boolean isLinkLimited(int clusterId) {
     ChainFollower follower = followers.get(clusterId);
     return follower != null && follower.isLinkLimited();
-  }
-
-  private ChainFollower createFollower(int clusterId) {
-    return new ChainFollower(
-        clusterId,
-        new ExchangeContext(
-            chains,
-            directory,
-            timing,
-            lag,
-            roundTrips,
-            spreader,
-            this::countOpenFetches,
-            this::isLinkLimited,
-            this::scheduleRepair,
-            environment),
-        new ChainRoles(clusterId, chains, directory, warmUp, payloads, environment.scheduler()),
-        new ChainVerifier(clusterId, signing, chains, urgency, environment));
   }
 }

@@ -37,9 +37,6 @@ final class BatchPublisher implements ChainListener {
   private static final int MAX_BACKLOG_BYTES = 8 << 20;
   private static final int MAX_BYTES_BEFORE_SNAPSHOT = 256 << 10;
 
-  /** About five seconds at the default interval. */
-  private static final int MIN_SNAPSHOT_BATCH_COUNT = 500;
-
   static final int MAX_FETCHES_PER_PEER = 8;
   private static final long LOCAL_STATUS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -241,7 +238,7 @@ final class BatchPublisher implements ChainListener {
   /** A subscriber that is far behind will skip the backlog, which would only delay its snapshot. */
   private boolean isSnapshotInstallLikely(int clusterId, Lease lease) {
     return chains.getHeight(clusterId) - lease.getHeldHeight()
-            > directory.scaleBatchCount(MIN_SNAPSHOT_BATCH_COUNT)
+            > 5 * timing.getMaxLagBatchCount() / 2
         && scheduler.getMonotonicNanos() - lease.getStreamStartNanos()
             < timing.getPolicy().getShortPenaltyNanos() / 2;
   }

@@ -58,7 +58,7 @@ final class ChainFollower {
   /** The oldest cut that has arrived before the batch at {@code height}, which it covers. */
   private record WaitingCut(int coordinatorId, long height, long arrivalNanos) {}
 
-  ChainFollower(int clusterId, ExchangeContext context, ChainRoles roles, ChainVerifier verifier) {
+  ChainFollower(int clusterId, ExchangeContext context) {
     Environment environment = context.environment();
     this.clusterId = clusterId;
     this.chains = context.chains();
@@ -66,14 +66,13 @@ final class ChainFollower {
     this.network = environment.network();
     this.scheduler = environment.scheduler();
     this.diagnostics = environment.diagnostics();
-    this.roles = roles;
+    this.roles = new ChainRoles(clusterId, context);
     this.timing = context.timing();
     this.spreader = context.spreader();
-
-    this.verifier = verifier;
+    this.verifier = new ChainVerifier(clusterId, context);
     this.rate = new ChainRate(environment.workers().getCheckCostFactor());
     this.subscriptions = new ChainSubscriptions(clusterId, roles, context);
-    this.repairer = new GapRepairer(clusterId, context, roles, verifier, subscriptions, rate);
+    this.repairer = new GapRepairer(clusterId, context, roles, verifier, subscriptions);
   }
 
   /** Returns whether this replica brings the chain into its cluster. */
@@ -117,7 +116,6 @@ final class ChainFollower {
         repairer.recordClaim(holder, height);
       }
       if (importer.isCut()) {
-
         repairer.recordOvertakingCut(height);
       }
     }
@@ -133,10 +131,7 @@ final class ChainFollower {
       spreadBatch(batch);
     }
     ChainLink link = chains.getChain(clusterId).getLastLink();
-    rate.recordBatch(
-        link.getHeader().timestampMillis(),
-        link.getLocation().payloadSizeBytes(),
-        link.getArrivalNanos());
+    rate.recordBatch(link.getHeader().timestampMillis(), link.getLocation().payloadSizeBytes());
     WaitingCut cut = waitingCut;
     if (cut != null && link.getHeader().height() >= cut.height()) {
       waitingCut = null;
@@ -154,10 +149,12 @@ final class ChainFollower {
   /** Returns whether this replica receives a backlog for which no cut waits. */
   private boolean isCatchingUp() {
     Chain chain = chains.getChain(clusterId);
-    return repairer.isCatchingUp()
-        && !subscriptions.getBackup().hasReason(BackupRoute.Reason.REGION_ABSENT)
-        && !(chain.isReturning(scheduler.getMonotonicNanos())
-            && timing.findLiveCoordinator(chain) != null);
+    if (!repairer.isCatchingUp()
+        || subscriptions.getBackup().hasReason(BackupRoute.Reason.REGION_ABSENT)) {
+      return false;
+    }
+    Chain coordinator = timing.findLiveCoordinator(chain);
+    return coordinator == null || !timing.isOtherRegionReturning(chain, coordinator);
   }
 
   /** Notes that the next batch from {@code localPeer} is to be passed on. */
@@ -221,7 +218,7 @@ final class ChainFollower {
     pendingForward = null;
     forwardedHeight = forward.height();
     if (!wasHeld && delivery.delivery() == Delivery.SPREAD) {
-      spreader.forwardBatch(forward.receivers(), delivery.encodeSpread());
+      spreader.forwardBatch(forward.receivers(), delivery.buffer());
     } else {
       decodeHeldCopy(delivery)
           .map(copy -> BatchDelivery.encodeMessage(Delivery.SPREAD, copy))

@@ -4,15 +4,14 @@ import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.exchange.ExchangeMessage.Content;
+import io.kestrel.core.runtime.ExpiringSet;
 import io.kestrel.core.runtime.TimingPolicy;
 import io.kestrel.core.runtime.WideAreaPayloads;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,23 +41,19 @@ final class ChainRoles {
   private final PeerDirectory directory;
   private final WarmUpTracker warmUp;
   private final WideAreaPayloads payloads;
-  private final Scheduler scheduler;
-  private final Map<PublicKey, Long> pinEndNanosByReplica = new HashMap<>();
+  private final ExpiringSet<PublicKey> withholdingPeers;
+  private final ExpiringSet<PublicKey> pinningReplicas;
 
-  ChainRoles(
-      int clusterId,
-      ChainStore chains,
-      PeerDirectory directory,
-      WarmUpTracker warmUp,
-      WideAreaPayloads payloads,
-      Scheduler scheduler) {
+  ChainRoles(int clusterId, ExchangeContext context) {
+    Scheduler scheduler = context.environment().scheduler();
     this.clusterId = clusterId;
+    this.chains = context.chains();
     this.ownClusterId = chains.getOwnClusterId();
-    this.chains = chains;
-    this.directory = directory;
-    this.warmUp = warmUp;
-    this.payloads = payloads;
-    this.scheduler = scheduler;
+    this.directory = context.directory();
+    this.warmUp = context.warmUp();
+    this.payloads = context.payloads();
+    this.withholdingPeers = new ExpiringSet<>(scheduler, TimingPolicy.DEFAULT.penaltyNanos());
+    this.pinningReplicas = new ExpiringSet<>(scheduler, TimingPolicy.DEFAULT.leaseNanos());
   }
 
   boolean isWarmingUp() {
@@ -83,14 +78,23 @@ final class ChainRoles {
       if (voter.equals(replica)) {
         break;
       }
-      rank += directory.isResponsive(voter) ? 1 : 0;
+      rank += isAvailable(voter) ? 1 : 0;
     }
     return rank;
   }
 
   /** Returns the local replica of rank 0, or null if no voter responds. */
   @Nullable PublicKey findRelay() {
-    return listCandidates().stream().filter(directory::isResponsive).findFirst().orElse(null);
+    return listCandidates().stream().filter(this::isAvailable).findFirst().orElse(null);
+  }
+
+  /** Takes the rank of {@code localPeer}, which claimed batches and did not deliver them. */
+  void recordWithholding(PublicKey localPeer) {
+    withholdingPeers.add(localPeer);
+  }
+
+  private boolean isAvailable(PublicKey voter) {
+    return directory.isResponsive(voter) && !withholdingPeers.contains(voter);
   }
 
   /** Returns the local voters that may relay the chain, in the order of their ranks. */
@@ -117,14 +121,12 @@ final class ChainRoles {
   }
 
   void recordPin(PublicKey localReplica) {
-    long nowNanos = scheduler.getMonotonicNanos();
-    pinEndNanosByReplica.values().removeIf(endNanos -> endNanos < nowNanos);
-    pinEndNanosByReplica.put(localReplica, nowNanos + TimingPolicy.DEFAULT.leaseNanos());
+    pinningReplicas.add(localReplica);
   }
 
   /** Returns whether a local replica reports that the chain's link lacks spare capacity. */
   boolean isPinned() {
-    return pinEndNanosByReplica.keySet().stream().anyMatch(this::hasPinned);
+    return !pinningReplicas.getElements().isEmpty();
   }
 
   /** Returns what this replica, which has {@code rank}, subscribes to. */
@@ -168,15 +170,10 @@ final class ChainRoles {
     if (leaderIndex < 0) {
       return -1;
     }
-    boolean leaderPins = hasPinned(voters.get(leaderIndex));
-    boolean otherPins = hasPinned(voters.get(getFirstIndex(voters)));
+    boolean leaderPins = pinningReplicas.contains(voters.get(leaderIndex));
+    boolean otherPins = pinningReplicas.contains(voters.get(getFirstIndex(voters)));
     boolean leaderRelays =
         leaderPins == otherPins ? chains.getChain(clusterId).getTip().header().isCut() : leaderPins;
     return leaderRelays ? leaderIndex : -1;
-  }
-
-  private boolean hasPinned(PublicKey replica) {
-    return pinEndNanosByReplica.getOrDefault(replica, Long.MIN_VALUE)
-        >= scheduler.getMonotonicNanos();
   }
 }

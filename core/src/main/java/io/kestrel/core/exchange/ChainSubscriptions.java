@@ -90,16 +90,6 @@ final class ChainSubscriptions {
     return requested.containsKey(peer);
   }
 
-  /**
-   * Returns whether this replica asks its sender for batches, and gets neither those nor answers.
-   */
-  boolean isSenderSilent() {
-    PublicKey peer = sender.findPeer();
-    return content == Content.BATCHES
-        && !sender.isBusy()
-        && (peer == null || roundTrips.isSilent(peer));
-  }
-
   /** Returns whether a change of relay could fill the link. An idle network has no backlog. */
   boolean isCapacityLimited() {
     return context.timing().isIdle()
@@ -258,15 +248,11 @@ final class ChainSubscriptions {
         rank == 0 && !roles.isOwnChain() ? context.timing().findLiveCoordinator(chain) : null;
     boolean remote =
         coordinator != null && coordinator.getClusterId() != context.chains().getOwnClusterId();
-    // A new sender's stream can start late or stall during the route setup time. If the
-    // coordinator's
-    // chain is returning too, this region was the absent one, and its links carry a backlog.
-    long nowNanos = scheduler.getMonotonicNanos();
+    // A new sender's stream can start late or stall during the route setup time.
     boolean awaitsSetup =
-        chain.isReturning(nowNanos)
-            && !sender.isSetUp()
-            && coordinator != null
-            && !coordinator.isReturning(nowNanos);
+        coordinator != null
+            && context.timing().isOtherRegionReturning(chain, coordinator)
+            && !sender.isSetUp();
     PublicKey source =
         coordinator != null && remote && (sender.isRecovering() || awaitsSetup)
             ? roles.selectSender(coordinator.getClusterId(), 0)

@@ -4,6 +4,7 @@ import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.exchange.DeferredBatches.Entry;
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.ExpiringSet;
 import io.kestrel.core.runtime.TimingPolicy;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.protocol.VerificationException;
@@ -16,9 +17,7 @@ import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
@@ -60,19 +59,16 @@ final class ChainVerifier {
   /** The answer to the open fetch. It is separate so that no other peer can displace it. */
   private final DeferredBatches fetched = new DeferredBatches();
 
-  private final Map<PublicKey, Long> penaltyEndNanosByPeer = new HashMap<>();
+  private final ExpiringSet<PublicKey> penalizedPeers;
   private int bufferedBytes;
 
-  ChainVerifier(
-      int clusterId,
-      SigningContext signing,
-      ChainStore chains,
-      BatchUrgency urgency,
-      Environment environment) {
+  ChainVerifier(int clusterId, ExchangeContext context) {
+    Environment environment = context.environment();
     this.clusterId = clusterId;
-    this.signing = signing;
-    this.chains = chains;
-    this.urgency = urgency;
+    this.signing = context.signing();
+    this.chains = context.chains();
+    this.urgency = context.urgency();
+    this.penalizedPeers = new ExpiringSet<>(environment.scheduler(), PENALTY_NANOS);
     this.scheduler = environment.scheduler();
     this.workers = environment.workers();
     this.diagnostics = environment.diagnostics();
@@ -123,7 +119,8 @@ final class ChainVerifier {
         || (!next && (header.epoch() > chain.getConfiguration().epoch() || isBufferFull()))) {
       return;
     }
-    verifyCertificate(batch);
+    diagnostics.countEvent("certificate_verified");
+    batch.certificate().verify(signing, chain.getConfiguration(), header);
     buffered.put(header.height(), batch);
     bufferedBytes += batch.batch().getPayloadBytes().length;
     appendProved();
@@ -131,8 +128,7 @@ final class ChainVerifier {
 
   /** Like {@link #accept}, for a batch that a later one may prove, or a worker verify. */
   void acceptSpread(PublicKey sender, CertifiedBatch batch) {
-    penaltyEndNanosByPeer.values().removeIf(endNanos -> endNanos < scheduler.getMonotonicNanos());
-    if (!penaltyEndNanosByPeer.containsKey(sender)
+    if (!penalizedPeers.contains(sender)
         && (spread.contains(batch) || defer(spread, sender, batch))) {
       resolveDeferred();
     } else {
@@ -148,6 +144,9 @@ final class ChainVerifier {
    */
   void acceptFetched(PublicKey sender, CertifiedBatch batch, boolean verifiesNow) {
     if (!defer(fetched, sender, batch)) {
+      if (fetched.isContradictedBy(batch.getHeader())) {
+        reject(fetched.getEntries().getLast(), "the answer's next batch has another parentHash");
+      }
       accept(batch);
     } else if (verifiesNow && hasValidCertificate(fetched.getEntries().getLast())) {
       appendFirst(fetched, fetched.getEntries().size(), /* verified= */ true);
@@ -321,15 +320,8 @@ final class ChainVerifier {
     }
   }
 
-  private void verifyCertificate(CertifiedBatch batch) {
-    Chain chain = chains.getChain(clusterId);
-    BatchHeader header = batch.getHeader();
-    diagnostics.countEvent("certificate_verified");
-    batch.certificate().verify(signing, chain.getConfiguration(), header);
-  }
-
   private void reject(Entry entry, String reason) {
-    penaltyEndNanosByPeer.put(entry.sender(), scheduler.getMonotonicNanos() + PENALTY_NANOS);
+    penalizedPeers.add(entry.sender());
     diagnostics.recordRejection(
         "invalid_deferred_batch",
         "peer=%s clusterId=%d height=%d: %s",

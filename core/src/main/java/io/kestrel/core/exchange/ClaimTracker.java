@@ -94,10 +94,14 @@ final class ClaimTracker {
           }
         });
     if (candidates.isEmpty()) {
-      claims.values().forEach(claim -> claim.shortAnswerCount = 0);
+      clearShortAnswers();
       return null;
     }
     return Collections.min(candidates, PREFERENCE).peer();
+  }
+
+  void clearShortAnswers() {
+    claims.values().forEach(claim -> claim.shortAnswerCount = 0);
   }
 
   long getClaimedHeight(@Nullable PublicKey peer) {

@@ -73,6 +73,13 @@ final class DeferredBatches {
     return 0;
   }
 
+  /** Returns whether {@code header} follows the last entry, and names another parent. */
+  boolean isContradictedBy(BatchHeader header) {
+    return !entries.isEmpty()
+        && header.height() == entries.getLast().getHeader().height() + 1
+        && !entries.getLast().getHeaderHash().equals(header.parentHash());
+  }
+
   /** Adds {@code entry} if it is the child of the last one, or of the tip if there is none. */
   boolean addChild(Chain chain, Entry entry) {
     BatchHeader header = entry.getHeader();

@@ -3,7 +3,9 @@ package io.kestrel.core.exchange;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.WideAreaPayloads;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.crypto.SigningContext;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.ToIntFunction;
@@ -16,10 +18,14 @@ import java.util.function.ToIntFunction;
  * @param scheduleRepair has the followers that lack a batch updated, no sooner than the given time
  */
 record ExchangeContext(
+    WideAreaPayloads payloads,
+    SigningContext signing,
     ChainStore chains,
     PeerDirectory directory,
     ExchangeTiming timing,
     LagTracker lag,
+    WarmUpTracker warmUp,
+    BatchUrgency urgency,
     RoundTripTable roundTrips,
     LocalSpreader spreader,
     ToIntFunction<PublicKey> countOpenFetches,

@@ -187,19 +187,13 @@ public sealed interface ExchangeMessage extends Encodable {
       ByteReader reader = new ByteReader(buffer, offset, buffer.length - offset);
       CertifiedBatch batch = CertifiedBatch.decode(reader);
       reader.expectEnd();
-      requirePosition(batch.getHeader(), clusterId, height);
-      return batch;
-    }
-
-    /** Returns the message that passes this batch on inside the receiver's cluster. */
-    byte[] encodeSpread() {
-      if (delivery == Delivery.SPREAD && offset == PREFIX_SIZE) {
-        return buffer;
+      BatchHeader header = batch.getHeader();
+      if (header.clusterId() != clusterId || header.height() != height) {
+        throw new DecodeException(
+            "batch has clusterId=%d height=%d, expected clusterId=%d height=%d"
+                .formatted(header.clusterId(), header.height(), clusterId, height));
       }
-      ByteWriter writer = new ByteWriter(PREFIX_SIZE + buffer.length - offset);
-      return writer
-          .write(new BatchDelivery(Delivery.SPREAD, clusterId, height, buffer, offset))
-          .getBuffer();
+      return batch;
     }
 
     @Override
@@ -212,15 +206,6 @@ public sealed interface ExchangeMessage extends Encodable {
         ByteWriter writer, Delivery delivery, int clusterId, long height) {
       writer.writeByte(VERSION).writeEnum(Type.BATCH).writeEnum(delivery);
       writer.writeShort(clusterId).writeLong(height);
-    }
-  }
-
-  /** Throws {@link DecodeException} unless {@code header} is the one that its message announced. */
-  static void requirePosition(BatchHeader header, int clusterId, long height) {
-    if (header.clusterId() != clusterId || header.height() != height) {
-      throw new DecodeException(
-          "batch has clusterId=%d height=%d, expected clusterId=%d height=%d"
-              .formatted(header.clusterId(), header.height(), clusterId, height));
     }
   }
 

@@ -30,6 +30,7 @@ final class ExchangeTiming {
   private static final int PROOF_INTERVAL_COUNT = 6;
 
   private static final long MAX_CUT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
+  private static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int CUT_SMOOTHING_COUNT = 8;
 
   private final ChainStore chains;
@@ -105,6 +106,12 @@ final class ExchangeTiming {
         : null;
   }
 
+  /** If the {@code coordinator} is returning too, then this region was the absent one. */
+  boolean isOtherRegionReturning(Chain chain, Chain coordinator) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    return chain.isReturning(nowNanos) && !coordinator.isReturning(nowNanos);
+  }
+
   /** Notes that a cut has arrived. The pauses of a light load do not count as intervals. */
   void recordCut() {
     long gapNanos = scheduler.getMonotonicNanos() - lastCutNanos;
@@ -114,6 +121,12 @@ final class ExchangeTiming {
     if (gapNanos >= 0 && gapNanos < maxNanos + MAX_CUT_INTERVAL_NANOS) {
       cutIntervalNanos += (Math.min(gapNanos, maxNanos) - cutIntervalNanos) / CUT_SMOOTHING_COUNT;
     }
+  }
+
+  /** Returns how many batches of one chain a replica may lack before it counts as lagging. */
+  int getMaxLagBatchCount() {
+    long intervalNanos = Math.max(cutIntervalNanos, directory.scaleInterval(BASE_INTERVAL_NANOS));
+    return (int) Math.max(Lease.MIN_WINDOW_BATCH_COUNT, MAX_LAG_NANOS / intervalNanos);
   }
 
   /** Returns the longest time for which a local relay queues the batch with {@code header}. */

@@ -23,13 +23,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class GapRepairer {
   private static final int MAX_URGENT_BATCH_COUNT = 64;
-  private static final int MAX_SMALL_BATCH_COUNT = 16;
 
   /** A fetch whose batches keep arriving may take this many timeouts in all. */
   private static final int MAX_TIMEOUT_COUNT = 8;
 
   /** The transport's parity follows a lost packet within this time. */
   private static final long PARITY_NANOS = 4 * TimingPolicy.DEFAULT.jitterNanos();
+
+  private static final long BURST_NANOS = TimingPolicy.DEFAULT.jitterNanos() / 10;
 
   private final int clusterId;
   private final ChainStore chains;
@@ -44,21 +45,17 @@ final class GapRepairer {
   private final Scheduler scheduler;
   private final Diagnostics diagnostics;
   private final ClaimTracker claims = new ClaimTracker();
-  private final ChainRate rate;
 
   private @Nullable OpenFetch fetch;
 
-  /** The last remote fetch, if it timed out without an answer. */
-  private @Nullable OpenFetch timedOutFetch;
+  /** Where the last fetch from another region began, until an answer makes the chain grow. */
+  private long unansweredHeight = Long.MAX_VALUE;
 
   /** The last peer in another region that has delivered a batch. */
   private @Nullable PublicKey streamSource;
 
   private boolean lastFetchFailed;
   private long routeGapHeight;
-
-  /** Whether the chain's sender has been silent since the end of the last remote fetch. */
-  private boolean fetchedWhileSenderSilent;
 
   private long catchUpHeight;
   private long catchUpProgressNanos;
@@ -68,7 +65,6 @@ final class GapRepairer {
   private static final class OpenFetch {
     final PublicKey source;
     long startHeight;
-    long claimedHeight;
     int maxBatchCount;
     long startNanos;
     long timeoutNanos;
@@ -93,9 +89,7 @@ final class GapRepairer {
       ExchangeContext context,
       ChainRoles roles,
       ChainVerifier verifier,
-      ChainSubscriptions subscriptions,
-      ChainRate rate) {
-    this.rate = rate;
+      ChainSubscriptions subscriptions) {
     this.clusterId = clusterId;
     this.context = context;
     this.chains = context.chains();
@@ -168,7 +162,7 @@ final class GapRepairer {
   /** Ends the open fetch and returns true, unless {@code sender} is not its source. */
   boolean onFetchEnd(PublicKey sender, long baseHeight) {
     if (fetch == null || !fetch.source.equals(sender)) {
-      restartStreamAfterLateAnswer(sender);
+      restartStreamAfterAnswer();
       return false;
     }
     if (baseHeight > chains.getHeight(clusterId)) {
@@ -180,16 +174,14 @@ final class GapRepairer {
     return true;
   }
 
-  /** An answer that a queue delayed past its timeout restarts the stream as a timely one does. */
-  private void restartStreamAfterLateAnswer(PublicKey source) {
-    OpenFetch late = timedOutFetch;
-    if (late == null || !late.source.equals(source)) {
-      return;
-    }
-    timedOutFetch = null;
-    long height = verifier.getReceivedHeight();
-    if (height > late.startHeight && late.claimedHeight > height + MAX_URGENT_BATCH_COUNT) {
-      subscriptions.restartStream();
+  /** The stream closes a large gap faster than fetches do. The answer may follow its timeout. */
+  private void restartStreamAfterAnswer() {
+    Chain chain = chains.getChain(clusterId);
+    if (chain.getHeight() > unansweredHeight) {
+      unansweredHeight = Long.MAX_VALUE;
+      if (!timing.isRecent(chain.getTip().header())) {
+        subscriptions.restartStream();
+      }
     }
   }
 
@@ -224,7 +216,11 @@ final class GapRepairer {
       catchUpHeight = chain.getHeight();
       catchUpProgressNanos = nowNanos;
     }
-    fetchedWhileSenderSilent = fetchedWhileSenderSilent && subscriptions.isSenderSilent();
+    if (fetch == null && !isRepairing()) {
+      claims.clearShortAnswers();
+      lastFetchFailed = false;
+      return;
+    }
     if (fetch == null) {
       long idleNanos = nowNanos - chain.getLastLink().getArrivalNanos();
       PublicKey source =
@@ -243,8 +239,6 @@ final class GapRepairer {
       context.scheduleRepair().accept(nowNanos);
     } else if (isRepairing()) {
       scheduleRepair(claims.findOldestClaimNanos(verifier.getReceivedHeight()));
-    } else {
-      lastFetchFailed = false;
     }
   }
 
@@ -308,17 +302,21 @@ final class GapRepairer {
                     claims.getClaimedHeight(streamSource))
                 - chains.getHeight(clusterId);
     return lag.isLagging()
-        || Math.max(claimedCount, verifier.countMissingBatches()) > lag.getMaxLagBatchCount();
+        || Math.max(claimedCount, verifier.countMissingBatches()) > timing.getMaxLagBatchCount();
   }
 
   private int getMaxFetchBatchCount() {
     return directory.scaleBatchCount(BatchPublisher.MAX_FETCH_BATCH_COUNT);
   }
 
-  private boolean isUrgent(PublicKey source) {
+  private boolean isGapSmall(PublicKey source) {
     return !isCatchingUp()
+        && claims.getClaimedHeight(source) - verifier.getReceivedHeight() <= MAX_URGENT_BATCH_COUNT;
+  }
+
+  private boolean isUrgent(PublicKey source) {
+    return isGapSmall(source)
         && verifier.countMissingBatches() <= MAX_URGENT_BATCH_COUNT
-        && claims.getClaimedHeight(source) - verifier.getReceivedHeight() <= MAX_URGENT_BATCH_COUNT
         && subscriptions.getBackup().hasSpareCapacity(source)
         && (directory.isLocalPeer(source) || subscriptions.getStreamState() == StreamState.CURRENT);
   }
@@ -332,13 +330,9 @@ final class GapRepairer {
     if (directory.isLocalPeer(source)) {
       return policy.jitterNanos();
     }
-    if (rate.isSurging(scheduler.getMonotonicNanos())
-        && idleNanos < 3 * policy.getRemoteJitterNanos()) {
-      // The batches are probably queued on the link, where a second copy would delay them further.
-      return Long.MAX_VALUE;
-    }
     if (rank <= roles.getWatcherCount() && isUrgent(source)) {
-      return computeUrgentGraceNanos(source, rank);
+      // The batches above a gap that has just closed follow at once.
+      return idleNanos < BURST_NANOS ? Long.MAX_VALUE : computeUrgentGraceNanos(source, rank);
     }
     long stallNanos = computeStallNanos(source, rank);
     // A liar may close the gap more slowly than the chain grows.
@@ -376,42 +370,27 @@ final class GapRepairer {
     }
     boolean retransmitting =
         subscriptions.getStreamState() == StreamState.QUEUED && verifier.countMissingBatches() > 0;
-    if (rank == 0 && (isBypass(source) || isOnlyRoute(source))) {
+    if (rank == 0 && isBypass(source)) {
       // A header that imports the batches delays its region, whatever the state of their own route.
       return policy.getRemoteJitterNanos() + PARITY_NANOS;
     }
+    RoundTripEstimator roundTrip = roundTrips.getEstimator(source);
     long turnNanos =
-        2L
-            * (1 + rank)
-            * (roundTrips.getEstimator(source).getTimeoutNanos() + policy.jitterNanos());
+        (1L + rank)
+            * (roundTrips.isLinkIdle(source)
+                ? roundTrip.getSmoothedNanos() + policy.getRemoteJitterNanos()
+                : 2 * (roundTrip.getTimeoutNanos() + policy.jitterNanos()));
     // The answer would displace the retransmissions, and the stream would then be sent twice.
     return retransmitting ? Math.max(turnNanos, policy.getRouteSetupNanos()) : turnNanos;
   }
 
-  /**
-   * Returns whether {@code source} is in a third region, and can close the gap with one small
-   * answer.
-   */
+  /** Returns whether {@code source} is in a third region, and one small answer closes the gap. */
   private boolean isBypass(PublicKey source) {
     Peer peer = directory.findPeer(source);
     return peer != null
         && peer.clusterId() != clusterId
         && !context.isLinkLimited().test(peer.clusterId())
-        && !isCatchingUp()
-        && claims.getClaimedHeight(source) - verifier.getReceivedHeight() <= MAX_URGENT_BATCH_COUNT;
-  }
-
-  /**
-   * Returns whether {@code source} is in a third region, and no stream from the chain's own region
-   * will close the gap. Its fetches must then outpace the chain, but yield to that region's chain.
-   */
-  private boolean isOnlyRoute(PublicKey source) {
-    Peer peer = directory.findPeer(source);
-    if (!fetchedWhileSenderSilent || peer == null || peer.clusterId() == clusterId) {
-      return false;
-    }
-    Chain sourceChain = chains.findChain(peer.clusterId());
-    return sourceChain != null && timing.isRecent(sourceChain.getTip().header());
+        && isGapSmall(source);
   }
 
   /** Spreads the chains over the sources, so that no voter's votes wait behind its answers. */
@@ -425,7 +404,6 @@ final class GapRepairer {
     boolean local = directory.isLocalPeer(source);
     OpenFetch started = new OpenFetch(source);
     started.startHeight = height;
-    started.claimedHeight = claims.getClaimedHeight(source);
     started.deliveredHeight = height;
     started.startNanos = scheduler.getMonotonicNanos();
     started.deliveredNanos = started.startNanos;
@@ -434,12 +412,7 @@ final class GapRepairer {
     started.maxBatchCount =
         Math.min(
             getMaxFetchBatchCount(),
-            local
-                    || (rank == 0 && isOnlyRoute(source))
-                    || (subscriptions.getStreamState() == StreamState.CURRENT
-                        && (rank == 0 || !roles.isPinned()))
-                ? Integer.MAX_VALUE
-                : MAX_URGENT_BATCH_COUNT);
+            local || roundTrips.isLinkIdle(source) ? Integer.MAX_VALUE : MAX_URGENT_BATCH_COUNT);
     // The batches above a buffered one are on their way.
     long missingCount = verifier.countMissingBatches();
     long lastHeight =
@@ -457,6 +430,7 @@ final class GapRepairer {
       started.endHeight = Math.min(lastHeight, claims.getClaimedHeight(source));
       return;
     }
+    unansweredHeight = local ? Long.MAX_VALUE : height;
     byte[] message =
         new ExchangeMessage.Fetch(
                 clusterId,
@@ -469,20 +443,13 @@ final class GapRepairer {
 
   private long computeTimeoutNanos(PublicKey source) {
     if (directory.isLocalPeer(source)) {
-      // The answers to a lagging replica wait for its CPU, so repeating a fetch would only add
-      // work.
-      return isCatchingUp() || isAnswerSlowToProcess(source)
+      // The answers to a lagging replica wait for its CPU, so a repetition only adds work.
+      return isCatchingUp() || roles.isWarmingUp()
           ? timing.getPolicy().leaseNanos() + 2 * directory.getEventLoopLagNanos()
           : RoundTripEstimator.MIN_TIMEOUT_NANOS;
     }
     // The request or a part of the answer may need a retransmission.
     return 2 * roundTrips.getEstimator(source).getTimeoutNanos();
-  }
-
-  /** Batches are large and rare while CPU is short, so {@link #isCatchingUp} misses such a gap. */
-  private boolean isAnswerSlowToProcess(PublicKey source) {
-    return claims.getClaimedHeight(source) - verifier.getReceivedHeight() > MAX_SMALL_BATCH_COUNT
-        && (directory.getEventLoopLagNanos() > 0 || roles.isWarmingUp());
   }
 
   private void finishFetch(OpenFetch finished, boolean answered) {
@@ -493,13 +460,9 @@ final class GapRepairer {
     boolean succeeded = answered && chain.getHeight() > finished.startHeight;
     if (!directory.isLocalPeer(finished.source)) {
       lastFetchFailed = !succeeded;
-      fetchedWhileSenderSilent = subscriptions.isSenderSilent();
-      timedOutFetch = answered ? null : finished;
-      if (succeeded
-          && claims.getClaimedHeight(finished.source)
-              > chain.getHeight() + MAX_URGENT_BATCH_COUNT) {
-        subscriptions.restartStream();
-      }
+      restartStreamAfterAnswer();
+    } else if (!succeeded && !isBehindPrunedLog()) {
+      roles.recordWithholding(finished.source);
     }
     if (succeeded) {
       claims.recordSuccess(finished.source, hasGrownByFullAnswer(chain, finished));

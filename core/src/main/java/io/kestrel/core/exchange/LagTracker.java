@@ -15,9 +15,6 @@ import java.util.Set;
  * certificate check, so a replica that lacks CPU time would fall further behind.
  */
 final class LagTracker {
-  /** Two seconds of batches at the default interval. */
-  private static final int MAX_LAG_BATCH_COUNT_PER_CHAIN = 200;
-
   private final ChainStore chains;
   private final PeerDirectory directory;
   private final Set<PublicKey> peersAhead = new HashSet<>();
@@ -28,18 +25,14 @@ final class LagTracker {
     this.directory = directory;
   }
 
-  /** Returns how many batches of one chain a replica may lack before it counts as lagging. */
-  int getMaxLagBatchCount() {
-    return directory.scaleBatchCount(MAX_LAG_BATCH_COUNT_PER_CHAIN);
-  }
-
-  void recordHeights(PublicKey localPeer, ChainHeights heights) {
+  /** A replica lags if it lacks more than {@code maxCountPerChain} batches of the mean chain. */
+  void recordHeights(PublicKey localPeer, ChainHeights heights, int maxCountPerChain) {
     long leadBatchCount = 0;
     for (int index = 0; index < heights.getCount(); index++) {
       long ownHeight = chains.getHeight(heights.getClusterIdAt(index));
       leadBatchCount += ownHeight < 0 ? 0 : heights.getHeightAt(index) - ownHeight;
     }
-    long maxLagBatchCount = (long) heights.getCount() * getMaxLagBatchCount();
+    long maxLagBatchCount = (long) heights.getCount() * maxCountPerChain;
     peersAhead.remove(localPeer);
     peersBehind.remove(localPeer);
     if (leadBatchCount > maxLagBatchCount) {

@@ -2,11 +2,11 @@ package io.kestrel.core.exchange;
 
 import io.kestrel.core.chain.Peer;
 import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.runtime.ExpiringSet;
 import io.kestrel.core.runtime.RoundTripEstimator;
 import io.kestrel.core.runtime.TimingPolicy;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Scheduler;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +25,7 @@ final class RoundTripTable {
   private final PeerDirectory directory;
   private final Scheduler scheduler;
   private final Map<PublicKey, Entry> entriesByPeer = new LinkedHashMap<>();
-  private final Map<Integer, Long> congestionNanosByClusterId = new HashMap<>();
+  private final ExpiringSet<Integer> congestedClusterIds;
 
   private static final class Entry {
     final RoundTripEstimator estimator = new RoundTripEstimator();
@@ -43,6 +43,7 @@ final class RoundTripTable {
   RoundTripTable(PeerDirectory directory, Scheduler scheduler) {
     this.directory = directory;
     this.scheduler = scheduler;
+    this.congestedClusterIds = new ExpiringSet<>(scheduler, 4 * POLICY.penaltyNanos());
   }
 
   void recordEcho(PublicKey peerKey, long sentNanos) {
@@ -69,7 +70,7 @@ final class RoundTripTable {
     entry.delayedSinceNanos = Math.min(entry.delayedSinceNanos, nowNanos);
     if (nowNanos - entry.delayedSinceNanos >= POLICY.getRenewalNanos() / 2) {
       if (nowNanos >= entry.settledNanos) {
-        congestionNanosByClusterId.put(peer.clusterId(), nowNanos);
+        congestedClusterIds.add(peer.clusterId());
       }
       // The slow start of a new connection delays echoes too, and ends soon.
       entry.congestedUntilNanos =
@@ -101,15 +102,10 @@ final class RoundTripTable {
     return entry != null && !isSilent(peer) && entry.delayedSinceNanos == Long.MAX_VALUE;
   }
 
-  /**
-   * Returns whether the echoes of {@code peer} have just begun to be late. A queue also delays the
-   * echo that would confirm it.
-   */
-  boolean isQueueSuspected(PublicKey peer) {
+  /** Returns whether the link from {@code peer} has no queue, and had none in the last minutes. */
+  boolean isLinkIdle(PublicKey peer) {
     Entry entry = entriesByPeer.get(peer);
-    return entry != null
-        && entry.delayedSinceNanos != Long.MAX_VALUE
-        && scheduler.getMonotonicNanos() - entry.delayedSinceNanos < POLICY.getRouteSetupNanos();
+    return entry != null && isAnsweringPromptly(peer) && !wasRecentlyCongested(entry.clusterId);
   }
 
   RoundTripEstimator getEstimator(PublicKey peer) {
@@ -137,8 +133,7 @@ final class RoundTripTable {
 
   /** Returns whether a path from {@code clusterId} had a queue in the last minutes. */
   boolean wasRecentlyCongested(int clusterId) {
-    return congestionNanosByClusterId.getOrDefault(clusterId, Long.MIN_VALUE)
-        > scheduler.getMonotonicNanos() - 4 * POLICY.penaltyNanos();
+    return congestedClusterIds.contains(clusterId);
   }
 
   void removeExpiredEntries() {

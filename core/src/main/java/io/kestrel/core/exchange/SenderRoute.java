@@ -210,7 +210,6 @@ final class SenderRoute {
     if (sender == null
         || !isSetUp()
         || isLinkFull()
-        || roundTrips.isQueueSuspected(sender)
         || wasRecentlySilent()
         || (isRecovering() && isBusy())) {
       return;

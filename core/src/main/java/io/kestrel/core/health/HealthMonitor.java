@@ -168,7 +168,9 @@ public final class HealthMonitor {
     Sample sample = window.getOpenSample();
     sample.maxLagNanos = Math.max(sample.maxLagNanos, lagNanos);
     // A process that has just started loads classes and catches up, which is no fault.
-    long pauseNanos = sampleCount < SampleWindow.SAMPLE_COUNT ? 0 : lagNanos;
+    // Neither is the backlog of a region that returns.
+    long pauseNanos =
+        sampleCount < SampleWindow.SAMPLE_COUNT || chains.isOwnRegionReturning() ? 0 : lagNanos;
     sample.totalLagNanos += pauseNanos;
     // The diagnosis needs a second pause, which the roles should not wait for.
     if (pauseNanos >= directory.scaleInterval(PAUSED_SAMPLE_LAG_NANOS)) {

@@ -300,7 +300,9 @@ public final class BatchBuilder {
 
   /** Returns whether a leader with this replica's chains would make a batch at each heartbeat. */
   public boolean isProgressExpected(Chain chain) {
+    // A returning region's votes wait behind its backlog, whoever leads.
     return !isIsolated(chain)
+        && !(executor.isOwnChainOverdue() && chains.isOwnRegionReturning())
         && !isBlocked(chain)
         && ledger.getTopology().clusterIds().contains(chain.getClusterId());
   }

@@ -1,13 +1,12 @@
 package io.kestrel.core.verification;
 
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.ExpiringSet;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Voter;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +21,14 @@ final class AttestationQueries {
 
   private final PublicKey identityKey;
   private final Environment environment;
-  private final Map<PublicKey, Long> leaseEndNanosByPeer = new LinkedHashMap<>();
+  private final ExpiringSet<PublicKey> queryingPeers;
   private @Nullable Attestation lastAttestation;
   private long nextQueryNanos = Long.MIN_VALUE;
 
   AttestationQueries(PublicKey identityKey, Environment environment) {
     this.identityKey = identityKey;
     this.environment = environment;
+    this.queryingPeers = new ExpiringSet<>(environment.scheduler(), LEASE_NANOS);
   }
 
   void queryVoters(Configuration configuration) {
@@ -41,7 +41,7 @@ final class AttestationQueries {
   }
 
   void onQuery(PublicKey sender) {
-    leaseEndNanosByPeer.put(sender, getNowNanos() + LEASE_NANOS);
+    queryingPeers.add(sender);
     if (lastAttestation != null) {
       sendAttestation(sender, lastAttestation);
     }
@@ -50,14 +50,13 @@ final class AttestationQueries {
   /** Reports a proposal whose signatures and duplicate marks this replica has all verified. */
   void onProposalChecked(Hash headerHash) {
     lastAttestation = new Attestation(headerHash);
-    leaseEndNanosByPeer.values().removeIf(endNanos -> endNanos <= getNowNanos());
-    for (PublicKey peer : leaseEndNanosByPeer.keySet()) {
+    for (PublicKey peer : queryingPeers.getElements()) {
       sendAttestation(peer, lastAttestation);
     }
   }
 
   boolean isQuerying(PublicKey peer) {
-    return leaseEndNanosByPeer.getOrDefault(peer, Long.MIN_VALUE) > getNowNanos();
+    return queryingPeers.contains(peer);
   }
 
   private void sendAttestation(PublicKey receiver, Attestation attestation) {

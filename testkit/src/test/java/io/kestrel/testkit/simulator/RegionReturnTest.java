@@ -25,7 +25,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A region returns after an absence, over links with loss, handshakes and congestion control. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -99,14 +98,12 @@ class RegionReturnTest extends MembershipScenario {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Repairs meet liars, and take CPU.",
-      withExceptions = AssertionError.class)
-  void regionHasReceiptsWithin5SecondsWithoutUdpAndWithWithholdingVoters() {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void regionHasReceiptsWithin5SecondsWithoutUdpAndWithWithholdingVoters(long seed) {
     simulation =
         new Simulation(
-            SimulationSettings.create(1, 4, 4, 4).withSnapshotInterval(SNAPSHOT_INTERVAL));
+            SimulationSettings.create(seed, 4, 4, 4).withSnapshotInterval(SNAPSHOT_INTERVAL));
     simulation.getLinks().setPacketConditions(PacketConditions.REFERENCE.withUdpBlocked(true));
     for (int clusterId : simulation.getGenesis().getTopology().clusterIds()) {
       Liar liar = new Liar(simulation.getGenesis(), clusterId);
