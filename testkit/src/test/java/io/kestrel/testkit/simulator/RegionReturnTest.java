@@ -1,5 +1,6 @@
 package io.kestrel.testkit.simulator;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.BankClient;
@@ -175,6 +176,24 @@ class RegionReturnTest extends MembershipScenario {
 
     assertThat(getEventCount("snapshot_installed")).isGreaterThanOrEqualTo(4);
     assertThat(getEventCount("view_changed")).isZero();
+  }
+
+  @Test
+  void returnCostsAVoterFewMessagesForCheckpointsAndOffers() {
+    simulation = new Simulation(SimulationSettings.create(1, 4, 4, 19).withSnapshotInterval(SnapshotInterval.DEFAULT));
+    WorkCounters counters = new WorkCounters(simulation);
+    simulation.start().runFor(Duration.ofSeconds(3));
+    Cancellable fault = isolateRegion();
+    submitTransfers(Duration.ofSeconds(8));
+    fault.cancel();
+    simulation.getBanks().startTraffic(150);
+
+    counters.measureWork(Duration.ofSeconds(3));
+
+    Map<String, Double> perRound = counters.computeMeans(replica -> replica.getClusterId() == SAO_PAULO);
+    // Signing every old cut, and polling every local voter, cost 8.9 and 1.2.
+    assertThat(perRound.get("CHECKPOINTS")).isLessThan(7);
+    assertThat(perRound.get("SYNC")).isLessThan(0.8);
   }
 
   @Test
