@@ -121,12 +121,13 @@ final class BackupRoute {
 
   /** Ends or extends the backup, after a scoring period of {@code batchCount} batches. */
   void evaluateRoute(long batchCount) {
-    if (source == null) {
+    // The first batches of a backlog say nothing about the route's speed.
+    if (source == null || source.reason() == Reason.REGION_ABSENT) {
       return;
     }
     if (regularScore.getTimelyCount() >= batchCount * 9 / 10) {
       source = scheduler.getMonotonicNanos() >= minEndNanos ? null : source;
-    } else if (isSetUp() && source.reason() != Reason.REGION_ABSENT) {
+    } else if (isSetUp()) {
       if (regularScore.getTimelyCount() < batchCount / 2) {
         // Otherwise a liar could repeat the delay in every scoring period.
         extendRoute(POLICY.penaltyNanos());
