@@ -72,7 +72,7 @@ final class ChainFollower {
     this.verifier = new ChainVerifier(clusterId, context);
     this.rate = new ChainRate(environment.workers().getCheckCostFactor());
     this.subscriptions = new ChainSubscriptions(clusterId, roles, context);
-    this.repairer = new GapRepairer(clusterId, context, roles, verifier, subscriptions);
+    this.repairer = new GapRepairer(clusterId, context, roles, verifier, subscriptions, rate);
   }
 
   /** Returns whether this replica brings the chain into its cluster. */
@@ -131,7 +131,10 @@ final class ChainFollower {
       spreadBatch(batch);
     }
     ChainLink link = chains.getChain(clusterId).getLastLink();
-    rate.recordBatch(link.getHeader().timestampMillis(), link.getLocation().payloadSizeBytes());
+    rate.recordBatch(
+        link.getHeader().timestampMillis(),
+        link.getLocation().payloadSizeBytes(),
+        link.getArrivalNanos());
     WaitingCut cut = waitingCut;
     if (cut != null && link.getHeader().height() >= cut.height()) {
       waitingCut = null;

@@ -45,6 +45,7 @@ final class GapRepairer {
   private final Scheduler scheduler;
   private final Diagnostics diagnostics;
   private final ClaimTracker claims = new ClaimTracker();
+  private final ChainRate rate;
 
   private @Nullable OpenFetch fetch;
 
@@ -89,7 +90,9 @@ final class GapRepairer {
       ExchangeContext context,
       ChainRoles roles,
       ChainVerifier verifier,
-      ChainSubscriptions subscriptions) {
+      ChainSubscriptions subscriptions,
+      ChainRate rate) {
+    this.rate = rate;
     this.clusterId = clusterId;
     this.context = context;
     this.chains = context.chains();
@@ -329,6 +332,11 @@ final class GapRepairer {
     }
     if (directory.isLocalPeer(source)) {
       return policy.jitterNanos();
+    }
+    if (rate.isSurging(scheduler.getMonotonicNanos())
+        && idleNanos < 3 * policy.getRemoteJitterNanos()) {
+      // The batches are probably queued on the link, where a second copy would delay them further.
+      return Long.MAX_VALUE;
     }
     if (rank <= roles.getWatcherCount() && isUrgent(source)) {
       // The batches above a gap that has just closed follow at once.

@@ -108,6 +108,17 @@ final class RoundTripTable {
     return entry != null && isAnsweringPromptly(peer) && !wasRecentlyCongested(entry.clusterId);
   }
 
+  /**
+   * Returns whether the echoes of {@code peer} have just begun to be late. A queue also delays the
+   * echo that would confirm it.
+   */
+  boolean isQueueSuspected(PublicKey peer) {
+    Entry entry = entriesByPeer.get(peer);
+    return entry != null
+        && entry.delayedSinceNanos != Long.MAX_VALUE
+        && scheduler.getMonotonicNanos() - entry.delayedSinceNanos < POLICY.getRouteSetupNanos();
+  }
+
   RoundTripEstimator getEstimator(PublicKey peer) {
     Entry entry = entriesByPeer.get(peer);
     return entry == null ? new RoundTripEstimator() : entry.estimator;

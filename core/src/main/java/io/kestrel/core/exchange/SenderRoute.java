@@ -210,6 +210,7 @@ final class SenderRoute {
     if (sender == null
         || !isSetUp()
         || isLinkFull()
+        || roundTrips.isQueueSuspected(sender)
         || wasRecentlySilent()
         || (isRecovering() && isBusy())) {
       return;

@@ -10,8 +10,7 @@ import org.junit.jupiter.api.Test;
 class PacingTest {
   private static final long SATURATED_PERCENT = 1_000;
 
-  private final Simulation simulation =
-      new Simulation(SimulationSettings.create(1, 4, 4, 4)).start();
+  private Simulation simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4)).start();
 
   @Test
   void batchRateFallsToItsMinimumUnderPressureAndRecovers() {
@@ -82,6 +81,16 @@ class PacingTest {
       simulation.runFor(Duration.ofMillis(2));
     }
     return banks.countRequests() - startCount;
+  }
+
+  @Test
+  void pressureAddsTheSameTimeToTheHigherFloorOfALargeNetwork() {
+    simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4)).start();
+    simulation.getBanks().startTraffic(100);
+    simulation.getReplicas().forEach(replica -> replica.setCpuPressurePercent(90));
+
+    // The floor of 30 ms grows by 40 ms, as that of 20 ms does.
+    assertThat(measureBatchesPerSecond(0)).isBetween(14L, 15L);
   }
 
   /** First lets the interval settle. */

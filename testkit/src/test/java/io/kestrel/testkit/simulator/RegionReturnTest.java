@@ -1,6 +1,5 @@
 package io.kestrel.testkit.simulator;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.BankClient;
@@ -17,6 +16,7 @@ import io.kestrel.testkit.workload.Action.Behavior;
 import io.kestrel.testkit.workload.PacketConditions;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -180,7 +180,9 @@ class RegionReturnTest extends MembershipScenario {
 
   @Test
   void returnCostsAVoterFewMessagesForCheckpointsAndOffers() {
-    simulation = new Simulation(SimulationSettings.create(1, 4, 4, 19).withSnapshotInterval(SnapshotInterval.DEFAULT));
+    simulation =
+        new Simulation(
+            SimulationSettings.create(1, 4, 4, 19).withSnapshotInterval(SnapshotInterval.DEFAULT));
     WorkCounters counters = new WorkCounters(simulation);
     simulation.start().runFor(Duration.ofSeconds(3));
     Cancellable fault = isolateRegion();
@@ -190,7 +192,8 @@ class RegionReturnTest extends MembershipScenario {
 
     counters.measureWork(Duration.ofSeconds(3));
 
-    Map<String, Double> perRound = counters.computeMeans(replica -> replica.getClusterId() == SAO_PAULO);
+    Map<String, Double> perRound =
+        counters.computeMeans(replica -> replica.getClusterId() == SAO_PAULO);
     // Signing every old cut, and polling every local voter, cost 8.9 and 1.2.
     assertThat(perRound.get("CHECKPOINTS")).isLessThan(7);
     assertThat(perRound.get("SYNC")).isLessThan(0.8);
