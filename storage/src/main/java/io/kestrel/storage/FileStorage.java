@@ -16,6 +16,7 @@ import io.kestrel.storage.entries.SegmentScanner;
 import io.kestrel.storage.entries.SegmentScanner.EntryVisitor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -64,7 +65,9 @@ public final class FileStorage implements AutoCloseable {
               new StorageThreads(
                   name -> createWriter(name, onFailure),
                   replicaThread,
-                  new DiskLoad(System::nanoTime)),
+                  new DiskLoad(
+                      System::nanoTime,
+                      ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime)),
               ObjectStores.createForDataDirectory(dataDirectory)::openStore,
               Ed25519.INSTANCE,
               new SecureRandom());

@@ -24,7 +24,8 @@ class SaturatedDiskTest {
   private static final int LOG_FILE_BYTES = 256 << 10;
 
   private long nowNanos;
-  private final DiskLoad load = new DiskLoad(() -> nowNanos);
+  private long cpuNanos;
+  private final DiskLoad load = new DiskLoad(() -> nowNanos, () -> cpuNanos);
   private final Random random = new Random(1);
 
   /** No task runs before a store is closed. */
@@ -38,6 +39,19 @@ class SaturatedDiskTest {
     recordWrites(100, 5);
     assertThat(load.isSaturated()).isTrue();
     nowNanos += MILLISECONDS.toNanos(31_000);
+    assertThat(load.isSaturated()).isFalse();
+  }
+
+  @Test
+  void cpuTimeOfWritesDoesNotSaturateTheDisk() {
+    for (int index = 0; index < 100; index++) {
+      load.measureWrite(
+          () -> {
+            cpuNanos += MILLISECONDS.toNanos(5);
+            nowNanos = cpuNanos;
+            return 0;
+          });
+    }
     assertThat(load.isSaturated()).isFalse();
   }
 

@@ -21,21 +21,27 @@ public final class DiskLoad {
   private static final long MAX_WRITE_NANOS = PERIOD_NANOS / 10;
 
   private final LongSupplier clockNanos;
+  private final LongSupplier threadCpuNanos;
   private long periodStartNanos;
   private long busyNanos;
   private volatile long saturationEndNanos;
 
-  public DiskLoad(LongSupplier clockNanos) {
+  public DiskLoad(LongSupplier clockNanos, LongSupplier threadCpuNanos) {
+    this.threadCpuNanos = threadCpuNanos;
     this.clockNanos = clockNanos;
     periodStartNanos = clockNanos.getAsLong();
     saturationEndNanos = periodStartNanos;
   }
 
-  /** Runs one write of bounded size, and returns its result. */
+  /**
+   * Runs one write of bounded size, and returns its result. Its CPU time is no wait for the disk.
+   */
   public <T> T measureWrite(Supplier<T> write) {
     long startNanos = clockNanos.getAsLong();
+    long startCpuNanos = threadCpuNanos.getAsLong();
     T result = write.get();
-    recordWrite(startNanos, clockNanos.getAsLong());
+    long cpuNanos = threadCpuNanos.getAsLong() - startCpuNanos;
+    recordWrite(startNanos + cpuNanos, clockNanos.getAsLong());
     return result;
   }
 

@@ -17,7 +17,7 @@ public record StorageThreads(
 
   /** For stores whose disk never counts as saturated. */
   public StorageThreads(Function<String, Executor> writerFactory, Executor replicaThread) {
-    this(writerFactory, replicaThread, new DiskLoad(() -> 0));
+    this(writerFactory, replicaThread, new DiskLoad(() -> 0, () -> 0));
   }
 
   public WriteQueue createQueue(String name) {
