@@ -71,6 +71,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Recovering a lost network](network-recovery.md)
 - [Writing a payload twice](writing-payloads-twice.md)
 - [Bursts on the disk](disk-bursts.md)
+- [Direct writes](direct-writes.md)
 - [A replica that distrusts its own state](divergence.md)
 - [Labels on data directories](data-labels.md)
 - [Accidents of the host](host-accidents.md)
@@ -122,6 +123,8 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Making 38 replicas fast on one machine](shared-machine-speed.md)
 - [Capacity](capacity.md)
 - [The cost of a transfer in 0.4.0](cost-per-transfer.md)
+- [The disk's bandwidth, and what limits capacity after it](disk-bandwidth.md)
+- [Many reservations that expire at once](mass-expiry.md)
 - [Back-pressure](back-pressure.md)
 - [Separate machines](separate-machines.md)
 - [The figures of release 0.1.0](figures-0.1.0.md)
