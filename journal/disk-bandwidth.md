@@ -52,6 +52,7 @@ No run of the new builds had a violation or a submission without an outcome. Wit
 
 **The banks' process** paused for 3.2 of 15 s at 200,000/s on 12 cores, up to 260 ms at a time, since G1 copies every transfer in flight. The p99 was 2,624 ms. With generational Shenandoah, direct writes and a table of open IDs without objects, it was 427 ms.
 G1 with 960 MiB of young generation and 5 threads still paused for 4.9 of 15 s at 450,000/s. Shenandoah paused for under 50 ms in all of each later run.
+It costs CPU time at low rates: 9.2 and 9.9 s against G1's 6.7 and 6.4, in alternating runs of 20 s at 20,000/s on two cores, where the p99 was 368 and 331 ms against 323 and 280.
 
 **Wrong guess: a higher limit for the replica's old generation at high rates.** It removed most full collections of 100 ms. But the heap then grew by 300 MB inside young collections, which took 35 to 100 ms each instead of 5. It was not kept.
 

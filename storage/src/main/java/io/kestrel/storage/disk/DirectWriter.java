@@ -1,11 +1,11 @@
 package io.kestrel.storage.disk;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Deque;
@@ -74,11 +74,20 @@ final class DirectWriter implements Closeable {
     try {
       // The JDK rejects a write that is not aligned to this block size.
       return PAGE_BYTES % Files.getFileStore(path).getBlockSize() == 0
-          ? FileChannel.open(path, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT)
+          ? FileChannel.open(path, StandardOpenOption.WRITE, loadDirectOption())
           : null;
-    } catch (IOException | UnsupportedOperationException _) {
+    } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
       // If the cause is a failed disk, the buffered write or its sync reports it.
       return null;
     }
+  }
+
+  /**
+   * The JDK exports this class, but javac warns of any reference to it, which no annotation
+   * suppresses.
+   */
+  private static OpenOption loadDirectOption() throws ReflectiveOperationException {
+    return (OpenOption)
+        Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
   }
 }
