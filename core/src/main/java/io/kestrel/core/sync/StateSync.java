@@ -498,7 +498,10 @@ public final class StateSync implements ExecutionListener {
     }
 
     @Override
-    public void onFloorChanged() {
+    public long countMissingEntries() { return entryBackfill.getMissingPositions().countPositions(); }
+
+@Override
+public void onFloorChanged() {
       entryBackfill.reloadMissingRanges();
     }
   }

@@ -32,6 +32,8 @@ public final class ArchiveSync {
 
     long getSnapshotSize();
 
+long countMissingEntries();
+
     void onFloorChanged();
   }
 
@@ -59,7 +61,7 @@ public final class ArchiveSync {
             new ArchiveFetcher(context, reader, monitor, Topic.BULK_SYNC, BULK_READ_TIMEOUT_NANOS));
     pruner = new HistoryPruner(context, reader);
     roots = new RootBackfill(context, indexer);
-    balances = new BalanceIndexBackfill(context);
+    balances = new BalanceIndexBackfill(context, local::countMissingEntries);
     ArchiveFetcher fetcher =
         new ArchiveFetcher(context, reader, monitor, Topic.SYNC, CALL_READ_TIMEOUT_NANOS);
     context
