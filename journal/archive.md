@@ -78,10 +78,11 @@ The scenario `archive` has passed 350 seeds, at about 7 CPU-seconds each. The go
 - **`ThinLinkTest` was slow for another reason than we thought.** With an incremental `IndexView`, one case still took 178 s, and with more levels of runs about 270 s. Merges had fallen behind by 1,000 runs, since a simulated step merged 64 rows.
   With steps of equal row counts it took 79 s, against 76 s with the real ranges. These are single runs on a busy machine.
 
+- **[A backlog of retries never ended](bugs/archived-retries-never-end.md),** and **[a restored voter deleted the last copy](bugs/restored-voter-deletes-last-copy.md).**
+
 ## Not done
 
-- With 100 ms per read, 1,500 retries whose ID runs are archived do not complete in 10 simulated minutes; 750 take 45 s. The probable cause: expired requests are looked up together, and each repetition reads the blocks of all its IDs again.
-  Once, on real processes with faults and little CPU, 2,910 of 3,375 old retries got no outcome. That cause is unknown. Ending a `ProofPage` early after 8 archive reads made no difference in the simulator.
+- Once, on real processes with faults and little CPU, 2,910 of 3,375 old retries got no outcome. That cause is unknown. Ending a `ProofPage` early after 8 archive reads made no difference in the simulator.
 - A new ID matches each archived run's filter once in 2,500 times. By calculation, after a year 0.6% of new IDs wait for the archive, which is 90 look-ups a second at 15,000 transfers/s.
   At an assumed 60 ms each, one bank gets 66 a second and a voter 266. A second, larger filter on the disk would remove nearly all of them.
 - A past balance follows up to 128 links in sequence, which is seconds on a remote bucket.

@@ -6,10 +6,19 @@ import io.kestrel.cli.BankNetwork;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.PaymentHistory;
 import io.kestrel.cli.training.EmbeddedNetwork;
+import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.protocol.batch.EncodedCommand;
+import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.command.ArchiveLocation;
+import io.kestrel.protocol.command.ArchivedRange;
+import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.command.SetArchive;
+import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.KeyFiles;
 import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.server.local.Polling;
 import io.kestrel.storage.AgreedSnapshot;
 import io.kestrel.storage.Backup;
@@ -101,6 +110,7 @@ class ArchiveCommandTest {
           "audit", "--data-directory", data, "--genesis", network.getGenesisFile());
       assertRecoverableFromTheArchiveAlone(network, location);
       assertRecoverableWithoutReplay(network);
+      assertDamagedCopyIsSkipped(network);
     }
   }
 
@@ -170,6 +180,46 @@ class ArchiveCommandTest {
             name ->
                 assertThat(recovered.resolve("id-runs", name))
                     .hasSameBinaryContentAs(last.resolve("id-runs", name)));
+  }
+
+  /**
+   * A disk's snapshot names a new store with a damaged first segment, and the intact former one.
+   */
+  private void assertDamagedCopyIsSkipped(BankNetwork network) throws IOException {
+    Path data = network.getReplicas().getLast().getDataDirectory();
+    Path copy = Files.createDirectory(directory.resolve("copy"));
+    Genesis genesis = network.getPlan().getGenesis();
+    Snapshot last = Backup.open(data).getSnapshot();
+    Ledger ledger = new Ledger(genesis, Ed25519.INSTANCE, (_, _, _) -> {});
+    ledger.restore(last.ledgerState());
+    ArchivedRange range = ledger.getClusters().getFirst().getHistory().archive().findRange(0);
+    Files.write(copy.resolve(range.formatObjectName("segment-0")), new byte[100]);
+    var settings =
+        new SetArchive(
+            new ArchiveLocation(copy.toString()), 150_000, /* allowsMutableStore= */ true);
+    EncodedCommand command =
+        network
+            .getPlan()
+            .getKeys()
+            .createCommandSigner(genesis)
+            .signCommand(new Command(new Scope.RegionScope(0), 1, List.of(settings)))
+            .toEncodedCommand();
+    ledger.executeBatch(
+        last.point().chains().getFirst().header(),
+        new Payload(List.of(), List.of(command), List.of(), List.of(), null));
+    assertThat(ledger.getClusters().getFirst().getHistory().formerArchive()).isNotNull();
+    Snapshot next =
+        new Snapshot(
+            last.sequence() + 1,
+            last.timestampMillis(),
+            last.point(),
+            last.frontier(),
+            ledger.captureSnapshot());
+    try (FileStorage files = FileStorage.open(data, Runnable::run, _ -> {})) {
+      files.getStorage().snapshots().write(next.sequence(), next.toBytes());
+    }
+
+    assertThat(FileStorage.scanEntries(data, (_, _) -> {})).isGreaterThan(TRANSFER_COUNT);
   }
 
   private void enableArchive(BankNetwork network, String location, String storeOption)

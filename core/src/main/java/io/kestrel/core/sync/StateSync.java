@@ -498,10 +498,12 @@ public final class StateSync implements ExecutionListener {
     }
 
     @Override
-    public long countMissingEntries() { return entryBackfill.getMissingPositions().countPositions(); }
+    public long countMissingEntries() {
+      return entryBackfill.getMissingPositions().countPositions();
+    }
 
-@Override
-public void onFloorChanged() {
+    @Override
+    public void onFloorChanged() {
       entryBackfill.reloadMissingRanges();
     }
   }

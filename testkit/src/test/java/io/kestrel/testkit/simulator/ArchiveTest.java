@@ -100,20 +100,27 @@ class ArchiveTest extends ArchiveScenarioSteps {
 
   @Test
   void joinerWithoutAnArchiveCopiesTheBalanceIndexOfALongHistory() {
-startSmallNetwork(4);
-simulation.getBanks().startTraffic(2_000);
-runUntil("a long history", () -> simulation.getNewestLedger().getSize() >= 18_000);
-simulation.getBanks().startTraffic(100);
-interceptor.setRule(transmission -> { if (!(transmission.getMessage() instanceof SyncRequest.GetEntries)) { transmission.deliver(); } });
+    startSmallNetwork(4);
+    simulation.getBanks().startTraffic(2_000);
+    runUntil("a long history", () -> simulation.getNewestLedger().getSize() >= 18_000);
+    simulation.getBanks().startTraffic(100);
+    interceptor.setRule(
+        transmission -> {
+          if (!(transmission.getMessage() instanceof SyncRequest.GetEntries)) {
+            transmission.deliver();
+          }
+        });
 
-BalanceIndex index = addMember(FRANKFURT).getStorage().balanceIndex();
+    BalanceIndex index = addMember(FRANKFURT).getStorage().balanceIndex();
 
-runUntil("the joiner's index", () -> index.getIndexedSize() >= 16_384);
-assertThat(index.findSample(BANK_ID, 5_000)).isNotNull().isEqualTo(getLeader(FRANKFURT).getStorage().balanceIndex().findSample(BANK_ID, 5_000));
-}
+    runUntil("the joiner's index", () -> index.getIndexedSize() >= 16_384);
+    assertThat(index.findSample(BANK_ID, 5_000))
+        .isNotNull()
+        .isEqualTo(getLeader(FRANKFURT).getStorage().balanceIndex().findSample(BANK_ID, 5_000));
+  }
 
-@Test
-void regionDropsNothingThatAnotherLacks() {
+  @Test
+  void regionDropsNothingThatAnotherLacks() {
     startSmallNetwork(4, 4, 4);
     simulation.getReplicas(SAO_PAULO).forEach(SimulatedReplica::kill);
     setNewArchive(FRANKFURT);

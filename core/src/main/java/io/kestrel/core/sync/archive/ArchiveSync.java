@@ -32,7 +32,7 @@ public final class ArchiveSync {
 
     long getSnapshotSize();
 
-long countMissingEntries();
+    long countMissingEntries();
 
     void onFloorChanged();
   }

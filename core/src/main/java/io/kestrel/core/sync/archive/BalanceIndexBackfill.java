@@ -1,6 +1,5 @@
 package io.kestrel.core.sync.archive;
 
-import java.util.function.LongSupplier;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.BalanceIndex;
@@ -23,25 +22,28 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings the {@link BalanceIndex} up to the retention floor, or past a long backfill. It copies the index of one region's
- * voters, each part once f + 1 of them agree on it. Meanwhile, and for what that index lacks, it
- * reads the archive. Used on the replica thread.
+ * Brings the {@link BalanceIndex} up to the retention floor, or past a long backfill. It copies the
+ * index of one region's voters, each part once f + 1 of them agree on it. Meanwhile, and for what
+ * that index lacks, it reads the archive. Used on the replica thread.
  */
 final class BalanceIndexBackfill {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Indexing fewer segments takes a few seconds. */
-private static final int MIN_COPIED_SEGMENT_COUNT = 256;
+  private static final int MIN_COPIED_SEGMENT_COUNT = 256;
 
-/** The state is in memory several times, so a larger share of the heap is built from the entries. */
-private static final int MAX_STATE_HEAP_DIVISOR = 16;
+  /**
+   * The state is in memory several times, so a larger share of the heap is built from the entries.
+   */
+  private static final int MAX_STATE_HEAP_DIVISOR = 16;
 
-private final ArchiveContext context;
-private final LongSupplier missingEntryCount;
+  private final ArchiveContext context;
+  private final LongSupplier missingEntryCount;
   private final BalanceIndex index;
   private ByteWriter state = new ByteWriter();
 
@@ -53,9 +55,10 @@ private final LongSupplier missingEntryCount;
   private long retryNanos = Long.MIN_VALUE;
   private boolean isCopying;
   private boolean isIndexing;
-private boolean isStateTooLarge;
+  private boolean isStateTooLarge;
 
-  BalanceIndexBackfill(ArchiveContext context, LongSupplier missingEntryCount) { this.missingEntryCount = missingEntryCount;
+  BalanceIndexBackfill(ArchiveContext context, LongSupplier missingEntryCount) {
+    this.missingEntryCount = missingEntryCount;
     this.context = context;
     index = context.storage().balanceIndex();
   }
@@ -71,7 +74,7 @@ private boolean isStateTooLarge;
 
   void startNextSteps() {
     boolean isRequired = index.getIndexedSize() < context.storage().entries().getRetentionFloor();
-if (!isRequired && !isCopyCheaper()) {
+    if (!isRequired && !isCopyCheaper()) {
       if (!isCopying && state.getSize() > 0) {
         restartCopy();
       }
@@ -91,12 +94,17 @@ if (!isRequired && !isCopyCheaper()) {
   }
 
   private boolean isCopyCheaper() {
-isStateTooLarge |= !isCopying && state.getSize() > context.environment().workers().getMaxHeapBytes() / MAX_STATE_HEAP_DIVISOR;
-long unindexedCount = context.storage().entries().getSize() - index.getIndexedSize();
-return !isStateTooLarge && Math.min(unindexedCount, missingEntryCount.getAsLong()) >>> context.getSegmentLevel() >= MIN_COPIED_SEGMENT_COUNT;
-}
+    isStateTooLarge |=
+        !isCopying
+            && state.getSize()
+                > context.environment().workers().getMaxHeapBytes() / MAX_STATE_HEAP_DIVISOR;
+    long unindexedCount = context.storage().entries().getSize() - index.getIndexedSize();
+    return !isStateTooLarge
+        && Math.min(unindexedCount, missingEntryCount.getAsLong()) >>> context.getSegmentLevel()
+            >= MIN_COPIED_SEGMENT_COUNT;
+  }
 
-private void copyNextPart() {
+  private void copyNextPart() {
     isCopying = true;
     boolean isState = totalSampleBytes < 0;
     long offset = isState ? state.getSize() : copiedSampleBytes;

@@ -29,15 +29,14 @@ public final class BackfillThrottle {
   private static final double GROWTH_PER_TICK = 1.15;
   private static final double DECAY_PER_TICK = 0.7;
 
-/** Applies until the first delay, as in a slow start. */
-private static final double INITIAL_GROWTH_PER_TICK = 1.4;
-
+  /** Applies until the first delay, as in a slow start. */
+  private static final double INITIAL_GROWTH_PER_TICK = 1.4;
 
   private final double maxBytesPerSecond;
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
   private double delaySumMillis;
   private int cutCount;
-private double growthPerTick = INITIAL_GROWTH_PER_TICK;
+  private double growthPerTick = INITIAL_GROWTH_PER_TICK;
   private double lastDelayMillis = Double.NaN;
   private double smoothedDelayMillis;
   private double jitterMillis;
@@ -54,7 +53,8 @@ private double growthPerTick = INITIAL_GROWTH_PER_TICK;
   }
 
   /** Returns to the initial rate, after the installation of a snapshot. */
-  public void restart() { growthPerTick = INITIAL_GROWTH_PER_TICK;
+  public void restart() {
+    growthPerTick = INITIAL_GROWTH_PER_TICK;
     bytesPerSecond = INITIAL_BYTES_PER_SECOND;
   }
 
@@ -80,8 +80,11 @@ private double growthPerTick = INITIAL_GROWTH_PER_TICK;
                   - Math.min(minDelayMillis, previousMinDelayMillis)
               > MAX_EXCESS_DELAY_MILLIS + jitterMillis;
     }
-    if (isDelayed && bytesPerSecond >= MIN_BYTES_PER_SECOND) { growthPerTick = GROWTH_PER_TICK; }
-bytesPerSecond = isDelayed && bytesPerSecond >= MIN_BYTES_PER_SECOND
+    if (isDelayed && bytesPerSecond >= MIN_BYTES_PER_SECOND) {
+      growthPerTick = GROWTH_PER_TICK;
+    }
+    bytesPerSecond =
+        isDelayed && bytesPerSecond >= MIN_BYTES_PER_SECOND
             ? Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond * DECAY_PER_TICK)
             : Math.min(maxBytesPerSecond, bytesPerSecond * growthPerTick);
     delaySumMillis = 0;
