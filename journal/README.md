@@ -136,6 +136,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The runs behind the sizing guide](sizing-runs.md)
 - [JVM options](jvm-options.md)
 - [The cost of cold code](cold-code.md)
+- [The CPU time of the peak](cpu-at-peak.md)
 - [JVM start](jvm-start.md)
 - [The start of a command](cli-start.md)
 - [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
