@@ -68,6 +68,9 @@ Its memory is reused only after the running look-ups have ended. Two mutations, 
 With 24 ns for the append, a home ID costs 0.70 µs instead of 1.42, so the aim of 0.5 is still missed. Runs of 2²⁷ positions are never summarized, so an old ledger gains less.
 The first version added all regions' keys, which took 173 ns per transfer at replicas that made few look-ups. It also was on the heap, where each young collection copies it until its promotion.
 
+One later run, with [direct writes](direct-writes.md) and the JVM's loop optimizations, on two reserved cores, gave 224 ns per look-up, 19 for the append and 278 for building: 0.52 µs. It had no control run.
+The look-up of a recorded ID took 42 to 54 µs before the first merge and 91 to 132 µs after it, since merged rows are then read from the disk.
+
 ## Certification
 
 | option | entries per certification | pending state | what a liar can do |

@@ -98,4 +98,11 @@ Eight replicas and their banks were offered 120,000 transfers/s in requests of a
 
 The weight at first also delayed the small banks of a shared connection: 3 of 20 seeds of `BackPressureDeadlineTest` failed, with up to 1,058 ms. A small request now needs only a free count.
 
-These changes were not timed, neither singly nor together. So it is not shown that 80% of the capacity is saved at three times the load with large requests.
+These changes were not timed, neither singly nor together.
+
+**Measured later,** with `capacity-local.toml` shortened to 15 s, and its 12 replicas and the banks on 12 cores and tmpfs. Each ran once. No submission lacked an outcome.
+
+| build | steady 200,000/s | step | saved per second after it |
+| --- | --- | --- | --- |
+| `83c5af03` | all saved, p99 2,624 ms | from 170,000 to 510,000/s, for 20 s | 238,000 |
+| with [the later changes](disk-bandwidth.md) | all saved, p99 408 ms | from 200,000 to 600,000/s | 247,000 |
