@@ -78,22 +78,31 @@ public final class ReturnSubmitter {
     return outcome.copy();
   }
 
-  /** A recorded return that is sent again would take the next index, and add an entry. */
+  /**
+   * A recorded return that is sent again would take the next index, and add an entry. An original's
+   * first return cannot be one, so it needs no look-up.
+   */
   private static CompletableFuture<Outcome> submitUnlessRecorded(BankClient bank, Order order) {
     return bank.getReturnStatus(order.originalPosition())
         .thenApply(status -> requirePayee(bank.getBankId(), status.value()))
         .thenCompose(
             status ->
-                bank.findTransfer(order.id())
-                    .thenCompose(
-                        recorded ->
-                            recorded
-                                .value()
-                                .map(
-                                    receipt ->
-                                        CompletableFuture.completedFuture(
-                                            order.compareRecorded(receipt)))
-                                .orElseGet(() -> bank.submit(order.createTransfer(status)))));
+                status.lastReturn().isEmpty()
+                    ? bank.submit(order.createTransfer(status))
+                    : submitLaterReturn(bank, order, status));
+  }
+
+  private static CompletableFuture<Outcome> submitLaterReturn(
+      BankClient bank, Order order, ReturnStatus status) {
+    return bank.findTransfer(order.id())
+        .thenCompose(
+            recorded ->
+                recorded
+                    .value()
+                    .map(
+                        receipt ->
+                            CompletableFuture.completedFuture(order.compareRecorded(receipt)))
+                    .orElseGet(() -> bank.submit(order.createTransfer(status))));
   }
 
   private static ReturnStatus requirePayee(int bankId, ReturnStatus status) {
