@@ -243,6 +243,60 @@ class Iso20022Test {
   }
 
   @Test
+  void rejectsIdentifiersOfDifferentPayments() throws Exception {
+    UUID id = UUID.randomUUID();
+    String message = createMessage("pacs008", id);
+    assertPost(payer, "", message, 200, "ACSC");
+    assertPost(
+        payer,
+        "",
+        message.replace("<UETR>", "<TxId>UNPAID</TxId><UETR>").replace("10.00", "11.00"),
+        409,
+        "RJCT AM05");
+    String otherPosition =
+        listValues(
+                assertPost(
+                    payer, "", message.replaceAll("<UETR>.*", "<TxId>OTHER</TxId>"), 200, "ACSC"),
+                "ClrSysRef")
+            .getFirst();
+    waitForReply(payee, "/v1/entries/" + otherPosition, "10.00");
+
+    for (String transactionId : List.of("UNPAID", "OTHER")) {
+      assertPost(
+          payer,
+          "",
+          createMessage("pacs028", id)
+              .replace("<OrgnlUETR>", "<OrgnlTxId>" + transactionId + "</OrgnlTxId><OrgnlUETR>"),
+          409,
+          "RJCT AM05");
+    }
+    String order = createMessage("pacs004", id);
+    assertPost(
+        payee,
+        "",
+        order.replace("<OrgnlUETR>", "<OrgnlTxId>OTHER</OrgnlTxId><OrgnlUETR>"),
+        409,
+        "RJCT AM05");
+    assertPost(
+        payee,
+        "",
+        order.replace(
+            "</OrgnlUETR>", "</OrgnlUETR><OrgnlClrSysRef>" + otherPosition + "</OrgnlClrSysRef>"),
+        409,
+        "RJCT AM05");
+  }
+
+  @Test
+  void returnToUnlistedAgentHasNoFinalStatus() throws IOException {
+    assertPost(
+        payee,
+        "",
+        createMessage("pacs004", UUID.randomUUID()).replace("AAAA", "ZZZZ"),
+        400,
+        "PDNG RC01");
+  }
+
+  @Test
   void payeeMatchesCreditWithThePayersMessage() throws IOException {
     UUID id = UUID.randomUUID();
     String message = createMessage("pacs008", id);

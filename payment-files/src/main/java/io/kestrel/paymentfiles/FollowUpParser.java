@@ -58,7 +58,9 @@ final class FollowUpParser {
           "OrgnlUETR",
           "",
           "a UETR or an OrgnlTxId"
-              + (kind == MessageKind.STATUS_REQUEST ? "" : ", or a position in " + positionName));
+              + (kind == MessageKind.STATUS_REQUEST
+                  ? ""
+                  : ", or a ledger position in plain digits in " + positionName));
     }
     FollowUp.Amount originalAmount = parseAmount(transaction.findElement("OrgnlIntrBkSttlmAmt"));
     FollowUp.Amount returnedAmount = parseAmount(transaction.findElement("RtrdIntrBkSttlmAmt"));

@@ -16,6 +16,7 @@ import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,20 +57,12 @@ final class FollowUpProcessor {
 
   /** Answers a pacs.028, given the look-up of its keys among this bank's payments. */
   TransactionStatus readStatus(FollowUp request, Verified<Map<UUID, Outcome>> ownOutcomes) {
-    for (UUID key : listOwnKeys(request)) {
-      Outcome outcome = ownOutcomes.value().get(key);
-      if (outcome instanceof Outcome.Saved(TransferReceipt payment)) {
-        String mismatch =
-            request.ids().hasOtherUetr(payment.getTransfer())
-                ? "the TxId belongs to " + InstructionResult.describeEntry(payment)
-                : request.findAmountMismatch(payment);
-        return mismatch == null
-            ? TransactionStatus.createRecorded(incoming.readLatestEntry(payment))
-            : TransactionStatus.createConflict(mismatch);
-      }
-      if (outcome != null) {
-        return describeOutcome(outcome);
-      }
+    List<Outcome> outcomes =
+        listOwnKeys(request).stream()
+            .flatMap(key -> Stream.ofNullable(ownOutcomes.value().get(key)))
+            .toList();
+    if (!outcomes.isEmpty()) {
+      return combineOutcomes(request, outcomes);
     }
     Staleness.requireCurrent(ownOutcomes);
     return TransactionStatus.createUnrecorded(
@@ -81,6 +74,30 @@ final class FollowUpProcessor {
                 request.ids().uetr().isEmpty()
                     ? "if it has a UETR, ask with that"
                     : "submit it, or cancel it"));
+  }
+
+  /**
+   * All recorded keys must lead to one payment, or the request is for a transaction that was a
+   * conflict.
+   */
+  private TransactionStatus combineOutcomes(FollowUp request, List<Outcome> outcomes) {
+    List<TransferReceipt> payments = new ArrayList<>();
+    for (Outcome outcome : outcomes) {
+      if (!(outcome instanceof Outcome.Saved saved)) {
+        return describeOutcome(outcome);
+      }
+      payments.add(saved.receipt());
+    }
+    TransferReceipt payment = payments.getLast();
+    String mismatch =
+        payment.getPosition() != payments.getFirst().getPosition()
+                || request.ids().hasOtherUetr(payment.getTransfer())
+            ? "the TxId belongs to another payment than the UETR: "
+                + InstructionResult.describeEntry(payment)
+            : request.findAmountMismatch(payment);
+    return mismatch == null
+        ? TransactionStatus.createRecorded(incoming.readLatestEntry(payment))
+        : TransactionStatus.createConflict(mismatch);
   }
 
   /** Compares a transaction of the payer's message with the payment that this bank has received. */

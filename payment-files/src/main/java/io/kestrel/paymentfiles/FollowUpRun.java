@@ -138,8 +138,7 @@ final class FollowUpRun {
     try {
       return task.action().get();
     } catch (RefusalException refusal) {
-      return TransactionStatus.createUnrecorded(
-          State.REFUSED, refusal.getReasonCode(), refusal.getDetail());
+      return refusal.toStatus();
     } catch (CompletionException exception) {
       return createPending("unknown: " + requireNonNull(exception.getCause()).getMessage());
     } catch (CommandFailure failure) {

@@ -1,26 +1,25 @@
 package io.kestrel.paymentfiles;
 
-import static java.util.Objects.requireNonNull;
-
 import io.kestrel.client.BankClient;
 import io.kestrel.client.KestrelException;
-import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
 import io.kestrel.command.Staleness;
 import io.kestrel.paymentfiles.iso20022.RefusalException;
 import io.kestrel.paymentfiles.iso20022.Route;
+import io.kestrel.paymentfiles.iso20022.TransactionStatus;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.Returns;
 import io.kestrel.protocol.transfer.ReservationRef;
 import io.kestrel.protocol.transfer.Transfer;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,16 +30,12 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
   /**
    * Returns the settled payment or leg, or the reservation.
    *
-   * @param position a clearing system reference, which may be another system's; the keys of {@code
-   *     ids} must confirm it
+   * @param position a clearing system reference, or {@link Entry#NO_POSITION}
    * @throws RefusalException if there is none, or if it contradicts {@code route}
    */
   TransferReceipt getPayment(Identifiers.Transaction ids, long position, Route route) {
     router.requireBank(route.payee(), bank.getBankId());
-    TransferReceipt payment = position == Entry.NO_POSITION ? null : findByPosition(ids, position);
-    if (payment == null) {
-      payment = getByKeys(ids, route.payer());
-    }
+    TransferReceipt payment = resolveIdentifiers(ids, position, route.payer());
     router.requireBank(route.payer(), payment.getEntry().getPayerBankId());
     Transfer transfer = payment.getTransfer();
     if (route.payer().selectAccount(transfer.payerAccount()) != transfer.payerAccount()
@@ -63,21 +58,55 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
         : payment;
   }
 
-  private TransferReceipt getByKeys(Identifiers.Transaction ids, Route.Side payer) {
-    for (UUID key : ids.listKeys()) {
-      int payerBankId = router.getBankId(payer);
-      Verified<Optional<TransferReceipt>> answer =
-          Retries.awaitRead(() -> bank.findIncomingPayment(payerBankId, key), bank.getTimeout());
-      TransferReceipt payment = answer.value().orElse(null);
-      if (payment != null && !ids.hasOtherUetr(payment.getTransfer())) {
-        return payment;
-      }
+  /** Every identifier that names a payment to this bank must name the same one. */
+  private TransferReceipt resolveIdentifiers(
+      Identifiers.Transaction ids, long position, Route.Side payer) {
+    TransferReceipt positioned =
+        position == Entry.NO_POSITION ? null : findByPosition(ids, position);
+    List<TransferReceipt> payments =
+        ids.listKeys().isEmpty()
+            ? Stream.ofNullable(positioned).toList()
+            : findByKeys(
+                positioned == null
+                    ? router.getBankId(payer)
+                    : positioned.getEntry().getPayerBankId(),
+                ids.listKeys());
+    if (payments.stream().allMatch(payment -> ids.hasOtherUetr(payment.getTransfer()))) {
+      throw new RefusalException(
+          "NOOR",
+          "bank %d has received no payment or reservation with these identifiers from this payer"
+              .formatted(bank.getBankId()));
+    }
+    List<Long> positions =
+        Stream.concat(payments.stream(), Stream.ofNullable(positioned))
+            .map(TransferReceipt::getPosition)
+            .distinct()
+            .toList();
+    if (positions.size() > 1) {
+      throw new RefusalException(
+          TransactionStatus.State.CONFLICT,
+          "AM05",
+          "the identifiers name the payments at positions=%s, expected one payment"
+              .formatted(positions));
+    }
+    return payments.getFirst();
+  }
+
+  /** The reads start together, so they share the wait for a current ledger. */
+  private List<TransferReceipt> findByKeys(int payerBankId, List<UUID> keys) {
+    return keys.stream()
+        .gather(Gatherers.mapConcurrent(keys.size(), key -> findByKey(payerBankId, key)))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private Optional<TransferReceipt> findByKey(int payerBankId, UUID key) {
+    Verified<Optional<TransferReceipt>> answer =
+        Retries.awaitRead(() -> bank.findIncomingPayment(payerBankId, key), bank.getTimeout());
+    if (answer.value().isEmpty()) {
       Staleness.requireCurrent(answer);
     }
-    throw new RefusalException(
-        "NOOR",
-        "bank %d has received no payment or reservation with these identifiers from this payer"
-            .formatted(bank.getBankId()));
+    return answer.value();
   }
 
   private @Nullable TransferReceipt findByPosition(Identifiers.Transaction ids, long position) {
@@ -93,14 +122,7 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
       return null;
     }
     ReservationRef reservation = payment.getTransfer().findReservation();
-    if (reservation != null) {
-      payment = requireNonNull(findIncomingEntry(reservation.position()));
-    }
-    Transfer transfer = payment.getTransfer();
-    boolean hasKey =
-        !Collections.disjoint(
-            keys, new PaymentKeys(transfer.id(), transfer.alternateId()).toList());
-    return keys.isEmpty() || (hasKey && !ids.hasOtherUetr(transfer)) ? payment : null;
+    return reservation == null ? payment : findIncomingEntry(reservation.position());
   }
 
   private @Nullable TransferReceipt findIncomingEntry(long position) {

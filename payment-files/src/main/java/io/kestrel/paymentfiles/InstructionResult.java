@@ -180,6 +180,8 @@ public record InstructionResult(
   TransactionStatus toTransactionStatus() {
     return switch (status) {
       case CONFLICT -> TransactionStatus.createConflict(detail);
+      case CANCELLED ->
+          TransactionStatus.createRecorded(requireNonNull(receipt)).withNote(receiptFileName);
       case REFUSED ->
           TransactionStatus.createUnrecorded(TransactionStatus.State.REFUSED, refusalCode, detail);
       case PENDING ->

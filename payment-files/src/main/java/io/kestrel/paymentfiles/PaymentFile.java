@@ -168,7 +168,9 @@ public final class PaymentFile implements Closeable {
                             ? status
                             : status.withNote(receipts.writeReceipt(status.receipt())));
         writtenFile =
-            result.publishResult(stateCounts.containsKey(TransactionStatus.State.PENDING));
+            result.publishResult(
+                stateCounts.containsKey(TransactionStatus.State.PENDING)
+                    || stateCounts.containsKey(TransactionStatus.State.UNRESOLVED));
       } catch (IOException exception) {
         throw createWriteFailure(exception);
       } catch (CompletionException exception) {

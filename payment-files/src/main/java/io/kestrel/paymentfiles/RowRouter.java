@@ -7,6 +7,7 @@ import io.kestrel.client.TransferReceipt;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.paymentfiles.iso20022.RefusalException;
 import io.kestrel.paymentfiles.iso20022.Route;
+import io.kestrel.paymentfiles.iso20022.TransactionStatus;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
@@ -84,7 +85,7 @@ final class RowRouter {
     return applyDirectory(
         listing ->
             Optional.ofNullable(side.findBank(listing))
-                .orElseThrow(side::createUnlistedRefusal)
+                .orElseThrow(() -> side.createUnlistedRefusal(TransactionStatus.State.UNRESOLVED))
                 .bankId());
   }
 

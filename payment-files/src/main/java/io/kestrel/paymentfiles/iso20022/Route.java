@@ -111,8 +111,9 @@ public record Route(Side payer, Side payee) implements Encodable {
     }
 
     /** Returns the refusal for a side that the directory does not list. */
-    public RefusalException createUnlistedRefusal() {
+    public RefusalException createUnlistedRefusal(TransactionStatus.State state) {
       return new RefusalException(
+          state,
           "RC01",
           (hasAgent() ? this + " is not in the directory" : "InstdAgt is missing")
               + ", expected a BIC or a clearing member ID of 'kestrel directory list'");
@@ -128,7 +129,7 @@ public record Route(Side payer, Side payee) implements Encodable {
       }
       DirectoryEntry bank = findBank(directory);
       if (bank == null) {
-        throw createUnlistedRefusal();
+        throw createUnlistedRefusal(TransactionStatus.State.REFUSED);
       }
       return bank.findAccount(currency)
           .orElseThrow(
