@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -51,7 +52,7 @@ final class FollowUpProcessor {
   /** Returns the keys under which this bank may have submitted the original of {@code request}. */
   private List<UUID> listOwnKeys(FollowUp request) {
     return keyPolicy == KeyPolicy.UETR_ONLY
-        ? Stream.ofNullable(request.ids().findUetr()).toList()
+        ? Optional.ofNullable(request.ids().findUetr()).stream().toList()
         : request.ids().listKeys();
   }
 

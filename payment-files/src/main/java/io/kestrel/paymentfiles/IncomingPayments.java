@@ -65,7 +65,7 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
         position == Entry.NO_POSITION ? null : findByPosition(ids, position);
     List<TransferReceipt> payments =
         ids.listKeys().isEmpty()
-            ? Stream.ofNullable(positioned).toList()
+            ? Optional.ofNullable(positioned).stream().toList()
             : findByKeys(
                 positioned == null
                     ? router.getBankId(payer)
