@@ -105,6 +105,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Payment files without claims, and the migration of a bank](bank-migration.md)
 - [Telling a repeated payment from another one](repeated-payments.md)
 - [Paying only what a pacs.008 orders](pacs008-terms.md)
+- [ISO 20022 at the gateway and in files](iso20022.md)
 - [The gateway's HTTP server](gateway-http-server.md)
 - [Keys in an HSM](hsm-keys.md)
 - [Metrics through the Prometheus client](prometheus-client.md)
@@ -463,3 +464,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [`status --wait` did not wait for the balance index](bugs/status-ignores-balance-index.md)
 - [`status --wait` succeeded for a region that lacked saved entries](bugs/status-wait-after-pause.md)
 - [`transfer submit` ended without an outcome on a busy machine](bugs/submit-without-outcome.md)
+- [A message acted on the first of two contradicting identifiers](bugs/original-second-identifier.md)
+- [A large message exceeded its own read quota](bugs/message-exceeds-read-quota.md)
+- [The launcher gave the gateway no XML libraries](bugs/launcher-omits-xml-libraries.md)
+- [Clearing system codes were case-sensitive](bugs/clearing-code-letter-case.md)

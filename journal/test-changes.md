@@ -195,3 +195,11 @@ A model-run review read the modified and deleted test lines from ec3086a3 to 310
 | --- | --- | --- |
 | `BackPressureDeadlineTest.overloadDelays…IgnoresTheWindows` | It must pass, with its seed and two more. | Stricter. The one seed of twelve that fails is a new expected failure. |
 | `RequestWindowTest`, `BalanceIndexerTest` | A helper passes a new argument, and a stub can index in pages. | The assertions are unchanged. |
+
+### After the gateway began to take ISO 20022
+
+| test | change | reason |
+| --- | --- | --- |
+| `Iso20022VectorsTest` | The public samples must be valid, where they had to fail for a missing account. The schema comparison moved to `MessageSchemaTest`, and covers every available schema. | Agents now select the accounts. |
+| `Pacs002WriterTest` | It is `TransactionStatusTest`, reads the new page, and covers more results. | The table moved. |
+| `ArchitectureTest` | `gateway` may use `paymentfiles`. | They share one implementation. Neither uses the replica's code. |
