@@ -29,14 +29,10 @@ public final class BackfillThrottle {
   private static final double GROWTH_PER_TICK = 1.15;
   private static final double DECAY_PER_TICK = 0.7;
 
-  /** Applies until the first delay, as in a slow start. */
-  private static final double INITIAL_GROWTH_PER_TICK = 1.4;
-
   private final double maxBytesPerSecond;
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
   private double delaySumMillis;
   private int cutCount;
-  private double growthPerTick = INITIAL_GROWTH_PER_TICK;
   private double lastDelayMillis = Double.NaN;
   private double smoothedDelayMillis;
   private double jitterMillis;
@@ -54,7 +50,6 @@ public final class BackfillThrottle {
 
   /** Returns to the initial rate, after the installation of a snapshot. */
   public void restart() {
-    growthPerTick = INITIAL_GROWTH_PER_TICK;
     bytesPerSecond = INITIAL_BYTES_PER_SECOND;
   }
 
@@ -80,13 +75,10 @@ public final class BackfillThrottle {
                   - Math.min(minDelayMillis, previousMinDelayMillis)
               > MAX_EXCESS_DELAY_MILLIS + jitterMillis;
     }
-    if (isDelayed && bytesPerSecond >= MIN_BYTES_PER_SECOND) {
-      growthPerTick = GROWTH_PER_TICK;
-    }
     bytesPerSecond =
         isDelayed && bytesPerSecond >= MIN_BYTES_PER_SECOND
             ? Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond * DECAY_PER_TICK)
-            : Math.min(maxBytesPerSecond, bytesPerSecond * growthPerTick);
+            : Math.min(maxBytesPerSecond, bytesPerSecond * GROWTH_PER_TICK);
     delaySumMillis = 0;
     cutCount = 0;
     return isDelayed;
