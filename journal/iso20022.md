@@ -62,7 +62,7 @@ One gateway on 4 cores, at 5,000 Fedwire pacs.008 messages a second. Each line i
 | the same with ZGC | 5,000/s | 28 ms | 58 ms |
 
 In profiles, creating the parser and validator took 22% of a message's time, and normalizing took 22% of the gateway's. The optimizing compiler was still busy after 25 s, so the third line's gain is partly the warm-up's.
-G1's pauses were 3 to 9 ms, which does not explain 118 ms, so the collector stayed.
+G1's pauses were 3 to 9 ms, which does not explain 118 ms, so the collector stayed. [The next run](../docs/iso20022.md#speed) with G1 had 40 ms; the cause of the slow one is unknown.
 
 Seconds per message, with four replicas, two gateways and the command on two cores of a busy machine:
 
@@ -74,3 +74,5 @@ Seconds per message, with four replicas, two gateways and the command on two cor
 | file, 10,000 | 7.5 | 6.4 | 12.4 | 26.6 | 7.6 | 11.9 |
 
 Before a pacs.002 stopped reading the reservation's state first, its column had 0.23, 2.79, 4.0 and 18.8.
+The worst gap was the pacs.004, with three reads in sequence. An original's first return now skips one: 2,000 returns fell from 3.82 to 2.18 s, and one from 0.25 to 0.19 s, in one pair of runs.
+`feed --camt054` took 7.4 s for 144,115 entries with 71,759 credits, and `feed --json` 6.9 s.
