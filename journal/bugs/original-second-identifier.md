@@ -9,3 +9,5 @@
 **Fix.** Every identifier is looked up, and two payments are a conflict. An unlisted payer gives `PDNG`.
 
 **Test.** `Iso20022Test.rejectsIdentifiersOfDifferentPayments` and `returnToUnlistedAgentHasNoFinalStatus`.
+
+The same test then found `ACSC` for a UETR that was never sent, beside a `TxId` that 0.3.0 had paid. An unrecorded UETR now never gets a payment's status.

@@ -270,6 +270,13 @@ class Iso20022Test {
           409,
           "RJCT AM05");
     }
+    assertPost(
+        payer,
+        "",
+        createMessage("pacs028", UUID.randomUUID())
+            .replace("<OrgnlUETR>", "<OrgnlTxId>OTHER</OrgnlTxId><OrgnlUETR>"),
+        404,
+        "PDNG NOOR");
     String order = createMessage("pacs004", id);
     assertPost(
         payee,

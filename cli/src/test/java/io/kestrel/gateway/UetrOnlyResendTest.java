@@ -155,6 +155,13 @@ class UetrOnlyResendTest {
     try (GatewayProcess gateway = new GatewayProcess(profileFile)) {
       gateway.waitUntilReady();
 
+      assertPost(
+          gateway,
+          "/v1/iso20022",
+          IsoMessages.createMessage("pacs028", OLD_ID)
+              .replaceAll("<OrgnlUETR>.*", "<OrgnlTxId>OLD</OrgnlTxId>"),
+          400,
+          OLD_ID.toString());
       assertPost(gateway, "/v1/iso20022", message, 200, NAME_KEY.toString().replace("-", ""));
       assertPost(
           gateway,

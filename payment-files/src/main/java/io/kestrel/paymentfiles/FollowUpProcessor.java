@@ -62,6 +62,28 @@ final class FollowUpProcessor {
         listOwnKeys(request).stream()
             .flatMap(key -> Stream.ofNullable(ownOutcomes.value().get(key)))
             .toList();
+    UUID uetr = request.ids().findUetr();
+    if (uetr == null && keyPolicy == KeyPolicy.UETR_ONLY) {
+      return TransactionStatus.createUnrecorded(
+          State.UNRESOLVED,
+          "NARR",
+          "this bank's payments are not recorded under their TxIds, so pass OrgnlUETR; if the"
+              + " payment never had one, look up the ID "
+              + request.ids().findTransactionKey());
+    }
+    if (uetr != null
+        && !ownOutcomes.value().containsKey(uetr)
+        && !outcomes.isEmpty()
+        && outcomes.getFirst() instanceof Outcome.Saved(TransferReceipt payment)) {
+      // Only a submission compares the details, and so can tell a resend from a reused TxId.
+      String note =
+          "the UETR is not recorded, and the TxId belongs to "
+              + InstructionResult.describeEntry(payment);
+      return payment.getTransfer().id().equals(request.ids().findTransactionKey())
+          ? TransactionStatus.createUnrecorded(
+              State.NOT_RECORDED, "NOOR", note + "; for that payment, ask with the TxId alone")
+          : TransactionStatus.createConflict(note);
+    }
     if (!outcomes.isEmpty()) {
       return combineOutcomes(request, outcomes);
     }

@@ -41,10 +41,7 @@ public record TransactionStatus(
     NOT_RECORDED("PDNG"),
     /** It may resend a payment of a release before 0.4.0. */
     HELD("PDNG"),
-    /**
-     * The directory does not list the original's payer, so an earlier message may have taken
-     * effect.
-     */
+    /** The original cannot be looked up, so an earlier message may have taken effect. */
     UNRESOLVED("PDNG"),
     PENDING("PDNG");
 
