@@ -52,4 +52,6 @@ No submission lacked an outcome in either run with retries, so that earlier symp
 - In the first 15 s of load, the compilers take 3 to 5.4 of the 12 cores. The network then cannot save 40,000/s, and refuses for about 25 s.
 - Afterwards the cores stay saturated. The busiest replica threads and the SDK's threads are runnable for 85 to 90% of the time, and get 0.12 to 0.2 cores each.
 - A request stays in the window until its last retry is proved, so many old retries delay the same connection's new transfers.
+- Restarts still stall a region for over 10 s when 12 to 15 replicas share 2 cores of a busy machine. `overlapping-drains`, `votes-and-term-changes` and `late-return` of `workloads/faults/` stalled for 18 to 50 s there, and passed on 4 cores.
+  In alternating runs of the second, the longest stalls were 50 and 30 s, against 34 and 40 s for `83c5af03`.
 - The TypeScript client ignores the extra delay.

@@ -77,6 +77,7 @@ The law now stretches from a pressure of 0.2, which gives 40 ms here: 2.5 cores 
 
 On 12 cores, with slow syncs in a third of the run, the p50 was 888 ms at an interval of 60 ms, 852 at 100 and 867 at 170. Agreements took 70 to 85 ms there.
 With the threads on a transfer's path at nice −6, those of the SDK included, it was 739. That needs a privilege, and was not built.
+On tmpfs and 12 cores of a busy machine, 100 and 160 ms had a p50 of 1,423 and 1,323 ms in one run. That is within the noise, so the cap stays.
 
 ## The steps of the median
 
