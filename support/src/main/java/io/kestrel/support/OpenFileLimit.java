@@ -13,7 +13,7 @@ public final class OpenFileLimit {
   private static final int MAX_PEER_HANDSHAKE_COUNT = 512;
   private static final int MAX_PAGE_CONNECTION_COUNT = 256;
 
-  /** What the clients leave of a large limit. */
+  /** The clients leave this many files of a large limit, or a fifth of it if that is more. */
   private static final int RESERVED_FILE_COUNT = 2_048;
 
   /** For the jars, the event loops, the log, the segments and the ID index. */
@@ -29,10 +29,14 @@ public final class OpenFileLimit {
   private OpenFileLimit() {}
 
   public static int computeClientConnectionLimit() {
-    long fileLimit = readMaxFileCount();
+    return computeClientConnectionLimit(readMaxFileCount());
+  }
+
+  static int computeClientConnectionLimit(long fileLimit) {
+    long reservedCount = Math.max(RESERVED_FILE_COUNT, fileLimit / 5);
     return (int)
         Math.min(
-            MAX_CLIENT_CONNECTION_COUNT, Math.max(fileLimit / 2, fileLimit - RESERVED_FILE_COUNT));
+            MAX_CLIENT_CONNECTION_COUNT, Math.max(fileLimit / 2, fileLimit - reservedCount));
   }
 
   public static int computePeerHandshakeLimit() {
