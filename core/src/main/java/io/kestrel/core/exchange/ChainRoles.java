@@ -43,6 +43,7 @@ final class ChainRoles {
   private final WideAreaPayloads payloads;
   private final ExpiringSet<PublicKey> withholdingPeers;
   private final ExpiringSet<PublicKey> pinningReplicas;
+  private @Nullable PublicKey relayingLeader;
 
   ChainRoles(int clusterId, ExchangeContext context) {
     Scheduler scheduler = context.environment().scheduler();
@@ -162,6 +163,10 @@ final class ChainRoles {
 
   /** Returns the local leader's index in {@code voters} if the ranking starts there, or -1. */
   private int findRelayingLeaderIndex(List<PublicKey> voters) {
+    if (relayingLeader != null && pinningReplicas.contains(relayingLeader)) {
+      // A pin also outlasts a change of the local leader.
+      return voters.indexOf(relayingLeader);
+    }
     Chain ownChain = chains.findOwnChain();
     int leaderIndex =
         ownChain == null || isOwnChain()
@@ -174,6 +179,7 @@ final class ChainRoles {
     boolean otherPins = pinningReplicas.contains(voters.get(getFirstIndex(voters)));
     boolean leaderRelays =
         leaderPins == otherPins ? chains.getChain(clusterId).getTip().header().isCut() : leaderPins;
+    relayingLeader = leaderRelays ? voters.get(leaderIndex) : null;
     return leaderRelays ? leaderIndex : -1;
   }
 }

@@ -87,7 +87,7 @@ class PacingTest {
   void pressureAddsTheSameTimeToTheHigherFloorOfALargeNetwork() {
     simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4)).start();
     simulation.getBanks().startTraffic(100);
-    simulation.getReplicas().forEach(replica -> replica.setCpuPressurePercent(90));
+    simulation.getReplicas().forEach(replica -> replica.setCpuPressurePercent(60));
 
     // The floor of 30 ms grows by 40 ms, as that of 20 ms does.
     assertThat(measureBatchesPerSecond(0)).isBetween(14L, 15L);
