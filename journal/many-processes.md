@@ -69,3 +69,18 @@ repeat the last trial. Whether its interval, its limit, eager compilation or a q
 - The set-up and the start of the warm-up still change leaders and coordinators several times, while the compilers take a third of the machine.
 
 Not tried: a relay could hold the acceptances that no commit needs until its next write to the same peers. By arithmetic that saves a third of the local batch messages, or under a tenth of the thread.
+
+## With the pacer of 0.4.0
+
+One run of `many-regions.toml` at `8b291481`, on a quiet 32-core machine with one disk, saved everything in the 24 healthy regions, without a violation.
+**Their p50 was 699 to 879 ms and their p99 1,047 to 1,325 ms, against a goal of 700.** The run of the preceding commit timed out after a set-up of 155 s, so nothing compares the latency.
+The machine used 25.5 cores, and 24.6 before: replica threads 12.1, compilers 3.3, datagrams 2.7, maintenance 2.0.
+
+- **The interval is the bottleneck.** Batches waited 125 ms on average, so it was at its cap of 250 ms with a fifth of the cores idle. A cut probably wakes all replicas at once, which no interval changes.
+  Pressure now adds the same time to every floor instead of multiplying it, and that did not suffice. The next trial is a fixed interval of 120 to 150 ms.
+- **The profile is flat.** With 25 × 4 replicas on 12 saturated cores, compilers took 18%, Ed25519 11%, datagram threads 11%, execution 6%, tree maps 3% and planning 2%.
+  An array of chains, one plan instead of two, and no search for sources without a gap showed no measurable gain.
+- Each replica replaced 44 senders and started 48 datagram sessions, set-up included. That was not traced.
+
+**A replica at 25 × 40, by arithmetic,** at 11 rounds and 40,000 transfers a second: 4,500 signatures take 0.18 core, the rest of the rounds 0.15, transfers 0.07, banks' signatures 0.06 and the base 0.05.
+That is about 0.5 core, and 0.65 in the coordinator. If 17 of 40 voters attested to each commit, the mean would fall by 0.08 core. The attesters would save nothing, and the others would wait for one more message, so we did not build it.

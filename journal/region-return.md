@@ -54,3 +54,38 @@ Each is one run on the reference set-up, with São Paulo cut off for 25 s and wi
   Suppressing the complaint while no remote batch arrives failed, because deferred batches are appended 600 ms late.
 - Every voter downloads the snapshot from another region. That is 110 KB here, and 15 MB with a million accounts.
 - The limit on the backlog was measured only together with other changes.
+
+## Large regions and withholding relays
+
+**Problem.** A region of 40 needed 35 s on separate machines, and one of 4 with liars and without UDP needed 9 s. Counting a simulated replica's tasks by message type, and the logs of one real run, showed these causes.
+
+| evidence | change | effect |
+| --- | --- | --- |
+| Up to 60% of the tasks were checkpoint signatures for old cuts. | A replica that lags over a second signs one cut per 128 to 512 ms of chain time. | 8.9 → 5.1 messages per round and voter, with 19 voters |
+| Every voter polled all voters every 200 ms. By reading, it also asked 39 local peers for a chunk that none had, and dialed up to ten regions. | It polls all only for an uncertified snapshot, downloads from those that offer it, and dials regions up to 48 voters. | 1.2 → 0.4 messages; real installations spread over 2 s instead of 7 |
+| "Lagging" meant 200 batches, which is 20 s at an interval of 100 ms. | It means 2 s at the measured interval. | not measured alone |
+| A withholding relay kept its rank, and its standby fetched 64 batches every 2.5 s. | It loses its rank for 30 s. A stall on an idle link is fetched whole, after a round trip per rank. | 14 → 20 of 20 seeds within 5 s |
+| The busy leader drained or timed out, and a liar followed it. | Neither happens in the first 5 s of a return while the backlog executes. | After other changes: 18 → 20 seeds, in 2.8 to 4.8 s. The suite runs six. |
+| The first batches of a backlog ended the others' backup. | Scoring no longer ends that backup. | one seed's 456 ms → under 400 |
+
+Real processes on one machine, with emulated delays and one run each:
+
+| network | build | new receipts after |
+| --- | --- | --- |
+| 4 + 4 + 40 voters on 12 cores and tmpfs, 15,000 transfers/s, cut off for 20 s | `83c5af03` | about 17 s, which violates P6 |
+| the same | with the first four changes, and other work | about 7 s |
+| `large-region-returns.toml` on 32 cores of a contended host, one disk | `8b291481` | about 5 s |
+
+**In the last run the region refused again from 18 to 26 s after its return,** and Frankfurt refused 6,185 transfers in all. We suspect 40 backfills on one disk, and did not trace it.
+Neither the restart of a whole region nor the run with liars was repeated on real processes.
+
+### Deletions from the exchange
+
+| deleted | result |
+| --- | --- |
+| The rule for a third region as the only route, the test for slow answers, and a second way to restart a stream | The rules above replace them. |
+| The small fetch from a third region | Restored: a throttled region delayed the others by up to 2 s, in 3 of 6 seeds. |
+| The detectors of a surge and of a beginning queue | Restored: 1,030 ms against a limit of 1,000, and one thin link did not recover. The latter may have been the [lost pin](bugs/pin-lost-with-leader.md). |
+| Forwarding a stalled chain | Kept: 792 ms against 450, in a run that also lacked four other rules. |
+
+`exchange`, `proposal` and `verification` therefore still have about 8,100 lines, against a goal of 7,873.

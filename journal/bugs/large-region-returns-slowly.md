@@ -10,3 +10,5 @@
 
 **Test.** `RegionReturnTest.regionOf40VotersHasReceiptsWithin10Seconds` covers the protocol. Its variant with a cost for each task is expected to fail. The return takes 2.2 s without a cost,
 3.8 s at 130 µs a task and 11.7 s at 200 µs. At 300 µs there was no receipt in 30 s.
+
+**Later.** [Fewer checkpoints and polls](../region-return.md#large-regions-and-withholding-relays) took a real return from 17 to 7 s. `returnCostsAVoterFewMessagesForCheckpointsAndOffers` guards both, and the variant above passes.

@@ -17,5 +17,5 @@ One run on real processes after the fix had a longest stall of 1.6 s in the heal
 **Not explained.** In both real runs, the region that had been cut off for 14 s went 8 to 9 s without a receipt for a new transfer after its return. Simulated returns with liars, and without a shortage of CPU, had no stall over 3.6 s.
 [One run of 0.1.0](../figures-0.1.0.md) stalled for 3 s in all regions without a liar. Its replicas shared one disk, and we did not repeat it.
 
-**Tests.** `WithholdingRelayTest`. `RegionReturnTest.regionHasReceiptsWithin5SecondsWithoutUdpAndWithWithholdingVoters` is expected to fail.
-Its return takes 2.7 s without a cost for each task, 5.6 s at 500 µs and 10.6 s at 700 µs, so a shortage of CPU may explain the real runs.
+**Tests.** `WithholdingRelayTest`. `RegionReturnTest.regionHasReceiptsWithin5SecondsWithoutUdpAndWithWithholdingVoters` passes since [later changes](../region-return.md#large-regions-and-withholding-relays).
+Before them, its return took 2.7 s without a cost for each task, 5.6 s at 500 µs and 10.6 s at 700 µs, so a shortage of CPU may explain the real runs.
