@@ -35,8 +35,7 @@ public final class OpenFileLimit {
   static int computeClientConnectionLimit(long fileLimit) {
     long reservedCount = Math.max(RESERVED_FILE_COUNT, fileLimit / 5);
     return (int)
-        Math.min(
-            MAX_CLIENT_CONNECTION_COUNT, Math.max(fileLimit / 2, fileLimit - reservedCount));
+        Math.min(MAX_CLIENT_CONNECTION_COUNT, Math.max(fileLimit / 2, fileLimit - reservedCount));
   }
 
   public static int computePeerHandshakeLimit() {
