@@ -169,6 +169,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A region that was retired while frozen confirmed stale reads](bugs/frozen-region-confirms-reads.md)
 - [Two of four voters were promoted without the history](bugs/learner-promoted-before-retraction.md)
 - [A restored voter deleted the last copy of archived entries](bugs/restored-voter-deletes-last-copy.md)
+- [A recovery stopped at a damaged segment that another source had intact](bugs/recovery-ignores-intact-copy.md)
 - [A backlog of retries of archived transfers never ended](bugs/archived-retries-never-end.md)
 - [A damaged object stopped offline commands although another archive had it](bugs/damaged-object-stops-offline-commands.md)
 - [`status --wait` released the last copy of a lost archive](bugs/status-ignores-lost-archive.md)

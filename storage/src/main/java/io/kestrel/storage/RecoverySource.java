@@ -1,5 +1,8 @@
 package io.kestrel.storage;
 
+import java.io.UncheckedIOException;
+import io.kestrel.storage.entries.SegmentTasks;
+import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.core.replica.OfflineExecution;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.WriteAheadLog;
@@ -175,7 +178,38 @@ public final class RecoverySource {
         : Set.of();
   }
 
-  /** Returns the entries below the head: the stored ones, and then those of the log. */
+  /**
+ * Reads each segment from the first of {@code sources} that has it intact. The first source has all positions, and the caller compares the entries with its roots.
+ */
+public static SegmentScanner.RangeScanner combineEntries(List<RecoverySource> sources) {
+List<SegmentScanner.RangeScanner> scanners = sources.stream().map(RecoverySource::openEntries).toList();
+return (range, visitor) -> {
+for (PositionRange segment : SegmentTasks.splitRange(range)) {
+long position = segment.start();
+for (byte[] entry : readSegment(sources, scanners, segment)) { visitor.visitEntry(position++, entry); }
+}};
+}
+
+private static List<byte[]> readSegment(List<RecoverySource> sources, List<SegmentScanner.RangeScanner> scanners, PositionRange segment) {
+List<byte[]> entries = new ArrayList<>();
+String archiveProblem = "";
+for (int index = 0; index < sources.size(); index++) {
+long start = segment.start() + entries.size();
+long end = Math.min(segment.end(), sources.get(index).head.size());
+try {
+if (start < end) { scanners.get(index).scanRange(new PositionRange(start, end), (_, entry) -> entries.add(entry)); }
+} catch (ArchiveUnavailableException exception) {
+archiveProblem = "; " + exception.getMessage();
+} catch (DecodeException | VerificationException | UncheckedIOException _) {
+// The next source continues after the intact entries.
+}}
+if (segment.start() + entries.size() < segment.end()) {
+throw new VerificationException("no source has an intact entry at position=%d; add a disk or a backup that has it%s".formatted(segment.start() + entries.size(), archiveProblem));
+}
+return entries;
+}
+
+/** Returns the entries below the head: the stored ones, and then those of the log. */
   public SegmentScanner.RangeScanner openEntries() {
     SegmentScanner.RangeScanner stored =
         SegmentScanner.createRangeScanner(FileStorage.openEntries(directory));
@@ -197,16 +231,15 @@ public final class RecoverySource {
    * Writes the entries below {@code snapshot}, and then that, as a backup in the absent {@code
    * target}.
    */
-  public void copyPrefix(Snapshot snapshot, Path target, LongConsumer onProgress)
+  public static void copyPrefix(SegmentScanner.RangeScanner entries, Snapshot snapshot, Path target, LongConsumer onProgress)
       throws IOException {
     FileSystemDirectory root = FileSystemDirectory.create(target);
     try (SegmentCopier copier =
-        new SegmentCopier(
-            openEntries(), root.openSubdirectory(DirectoryStorage.ENTRIES_DIRECTORY))) {
+        new SegmentCopier(entries, root.openSubdirectory(DirectoryStorage.ENTRIES_DIRECTORY))) {
       copier.copyEntries(new MerkleFrontier(), snapshot.frontier().getTreeHead(), onProgress);
       copier.publishFiles();
     } catch (DecodeException | VerificationException exception) {
-      throw new IOException(directory + " has changed since its audit", exception);
+      throw new IOException("a source has changed since its audit", exception);
     }
     new FileSnapshotStore(root.openSubdirectory(DirectoryStorage.SNAPSHOTS_DIRECTORY))
         .write(snapshot.sequence(), snapshot.toBytes());

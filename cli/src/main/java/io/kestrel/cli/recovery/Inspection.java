@@ -1,5 +1,6 @@
 package io.kestrel.cli.recovery;
 
+import io.kestrel.storage.entries.SegmentScanner;
 import io.kestrel.command.Table;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.ledger.ClusterState;
@@ -14,14 +15,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the surviving sources hold.
  *
- * @param source the source with the most entries, which are audited from {@code
+ * @param entries those of the longest source, which are audited from {@code
  *     firstReplayedPosition} on
  * @param longest the ledger after those entries
  * @param proved the longest prefix for which f + 1 voters of one region vouch, or null
  */
 record Inspection(
     List<SourceRow> sources,
-    RecoverySource source,
+    SegmentScanner.RangeScanner entries,
     Snapshot longest,
     @Nullable Snapshot proved,
     long firstReplayedPosition,

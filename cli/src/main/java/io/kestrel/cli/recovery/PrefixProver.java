@@ -1,5 +1,6 @@
 package io.kestrel.cli.recovery;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.auditor.AuditOptions;
@@ -85,7 +86,8 @@ final class PrefixProver {
   private record ClaimedEntry(String name, ByteBuffer bytes) {}
 
   private final Genesis genesis;
-  private final List<Disk> disks = new ArrayList<>();
+  private final List<RecoverySource> sources = new ArrayList<>();
+private final List<Disk> disks = new ArrayList<>();
   private final PriorityQueue<Claim> claims =
       new PriorityQueue<>(Comparator.comparingLong(claim -> claim.head().size()));
   private final Map<Long, ClaimedEntry> claimedEntriesByPosition = new HashMap<>();
@@ -138,7 +140,7 @@ final class PrefixProver {
   }
 
   private void addSource(RecoverySource source) {
-    String name = source.getName();
+    sources.add(source); String name = source.getName();
     if (source.hasDamagedLog()) {
       damagedLogs.add(name);
     }
@@ -192,8 +194,8 @@ final class PrefixProver {
       throw new CommandFailure(
           "no source holds a ledger of this network; pass further disks or backups");
     }
-    try {
-      RangeScanner entries = source.openEntries();
+    RangeScanner entries;
+try { entries = RecoverySource.combineEntries(Stream.concat(Stream.of(source), sources.stream()).distinct().toList());
       if (agreed != null
           && size - agreed.frontier().getSize()
               < Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SUFFIX_ENTRY) {
@@ -230,7 +232,7 @@ final class PrefixProver {
             .mapToLong(cluster -> computeVouchedSize(cluster, rows))
             .reduce(certifiedSize, Math::max);
     return new Inspection(
-        rows, source, last, snapshotsBySize.get(provedSize), agreedSize, receipts, damagedLogs);
+        rows, entries, last, snapshotsBySize.get(provedSize), agreedSize, receipts, damagedLogs);
   }
 
   private void addCheckpoints(List<TreeHead> checkpoints, long size) {

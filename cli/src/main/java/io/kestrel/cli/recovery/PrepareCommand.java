@@ -1,5 +1,6 @@
 package io.kestrel.cli.recovery;
 
+import io.kestrel.storage.RecoverySource;
 import io.kestrel.client.Signer;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
@@ -148,9 +149,7 @@ final class PrepareCommand implements Callable<Integer> {
   private void copyLedger(Inspection inspection, Snapshot kept) throws IOException {
     Path target = outputDirectory.resolve(LEDGER_DIRECTORY);
     try (ProgressBar progress = output.startProgressBar("copy")) {
-      inspection
-          .source()
-          .copyPrefix(kept, target, count -> progress.update(count, kept.frontier().getSize()));
+      RecoverySource.copyPrefix(inspection.entries(), kept, target, count -> progress.update(count, kept.frontier().getSize()));
     }
     RecoveredRuns.copyRuns(kept.ledgerState(), sources.getDirectories(), target);
   }

@@ -1,5 +1,7 @@
 package io.kestrel.cli.operator;
 
+import java.util.Map;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.BankNetwork;
@@ -164,7 +166,17 @@ class ArchiveCommandTest {
     assertThat(AgreedSnapshot.findNewest(network.getPlan().getGenesis(), List.of(first, first)))
         .isNull();
 
-    Path damaged = first.resolve("id-runs");
+    // Each disk lacks another retained segment.
+Map<Path, Path> movedFiles = new HashMap<>();
+for (Path disk : List.of(first, last)) {
+Path entries = disk.resolve("entries");
+Path file = entries.resolve(new FileSystemDirectory(entries).listFiles(".segment").get(movedFiles.size()));
+movedFiles.put(file, Files.move(file, directory.resolve(file.getFileName())));
+}
+assertThat(EmbeddedNetwork.runCommand("recover", "inspect", genesis, first, last)).isEqualTo(report);
+for (Map.Entry<Path, Path> moved : movedFiles.entrySet()) { Files.move(moved.getValue(), moved.getKey()); }
+
+Path damaged = first.resolve("id-runs");
     List<String> names = new FileSystemDirectory(damaged).listFiles(".run");
     byte[] bytes = Files.readAllBytes(damaged.resolve(names.getFirst()));
     bytes[bytes.length - 1] ^= 1;
