@@ -66,6 +66,9 @@ That history has no final ID run. So a second run used a build of `67b97544` who
 We deleted Frankfurt's archive of 393 MB under load. Its voters noticed within a second, and had refilled it from Lagos after 86 s. Meanwhile a replacement completed in 11.7 s with 94 MB, against 651 MB without an archive.
 All 65,090 submissions were saved and all 1,300 reads answered.
 
+The preload can now upload and delete each range while it builds the ledger, and sign the records with the first voters' keys at the end. It built 200 million entries in 217 s on 8 cores.
+[Replacements](../docs/sizing.md#long-histories) then completed in 14 to 16 s with 2.4 GB. By calculation, 1.8 GB of that are the ID runs above 2²⁷.
+
 The scenario `archive` has passed 350 seeds, at about 7 CPU-seconds each. The goal was 20,000.
 
 ## What went wrong

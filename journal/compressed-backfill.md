@@ -57,8 +57,24 @@ So 300 MB/s needs over 4 such cores, and the balance index's one thread is at or
 
 The first reader of sealed segments checked a long block's CRC before allocating it. A forger can compute that, and make it allocate 512 MB. It now hashes such a block entry by entry first.
 
+## Copying the balance index
+
+A joiner that lacks 256 segments or more now copies the balance index from f + 1 voters, as one with an archive does. One run per row, at 40,000 transfers/s.
+The 12 cores were part of a busy machine, whose host took a fifth of the CPU time when we looked, so those rows are hardly comparable.
+
+| build | set-up | MB/s | a second's p99 before, and during |
+| --- | --- | --- | --- |
+| before | 4 voters, 12 cores, 31 million entries | 223 | 60 ms; mostly 130 to 140 ms |
+| copy, and a throttle that opens by 40% per tick | the same | 178 | 62 to 252 ms; 205 to 497 ms |
+| both, and a throttle that counts the batch interval | the same, 26 million | 213 | 59 to 246 ms; 90 to 1,156 ms |
+| **copy alone** | 4 voters, 20 quiet cores, 51 million | 276 | not recorded |
+| **copy alone** | `backfill.toml`, 32 quiet cores | 117, throttled in 137 logged ticks | not recorded |
+
+Our time limit ended the last two runs before their reports, so their records were not checked either. The faster opening showed no gain and a worse p99, and was removed.
+The throttle does not see that a backfill's CPU use stretches the batch interval, which we suspect of doubling the median in the first row. Counting it showed no clear gain in one run, so it was not kept.
+**Both parts of the goal are still missed.**
+
 ## Next
 
 - Run those controls. Make the throttle yield to the log's sync time too, and lower its floor, which now counts compressed bytes.
-- Fetch the balance index from f + 1 voters, as a region with an archive does. That removes the serial step and the second decompression.
 - The throttle needs 6 s to open, after each installed snapshot.

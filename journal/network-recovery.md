@@ -45,7 +45,7 @@ The price is that a program which passes none stops at the first void position u
 
 - A surviving coordinator can hold a cut without the acceptances that commit it. That cut is kept only if a receipt proves it.
   Keeping it always was rejected: a later term in the lost regions may have ordered other entries there, whose receipts would then count as kept.
-- One source must hold all entries up to its snapshot. Partial histories are not joined.
+- Sources are joined by segment. A file is read only up to its first damage.
 - The check that the old network has stopped cannot see a majority that is cut off from the operators.
 
 ## Duration
@@ -60,5 +60,20 @@ One run, with all processes on three cores of a shared machine: two regions of f
 | `install`, per replica | 3 |
 | start of four replicas, until the first receipt | 19 |
 
-The goal is 10 minutes for 200 million entries. That was not run. `prepare` audits and then copies the whole ledger, and each replica indexes it again, so we expect a miss.
-f + 1 disks that agree on a state's hash would prove it without a replay, and the certified ID runs could be copied.
+That version replayed the whole ledger on one thread, copied it on one thread, and had each replica index it again.
+
+## Starting from an agreed snapshot
+
+| what certifies the state | verdict |
+| --- | --- |
+| The checkpoint beside a snapshot | It signs the root, and not the state. |
+| Signed snapshot offers | No disk stores them. Storing them would also serve a backup, which still needs the full replay. |
+| **Equal snapshots on the disks of f + 1 voters** | Chosen. Those disks already prove the prefix. |
+
+The voters must not come from the snapshot that they vouch for. They follow from the genesis, by the stored proofs of epochs and additions. The path for an added region has no test.
+
+The suffix still needs the full audit, since unproved entries may repeat an old ID or misstate a return. Looking its keys up in the ID runs would make the proof depend on runs that may be lost.
+The prefix must be hashed anyway, so that pass compares each old key with the suffix's keys in memory. Unlike the full audit, it does not build the runs that the suffix certifies; it checks their f + 1 signatures.
+If more than f disks are forged, only `--full-audit` still finds an invalid old entry.
+
+[200 million entries](../docs/sizing.md#long-histories) took 127 s, against the goal of 10 minutes. The earlier version was not run at that size, and the three changes were not timed separately.

@@ -12,7 +12,8 @@
 A line of another network is ignored, so that a file from before a recovery cannot keep a replica from starting. Added regions are not covered: a client that trusts one only by a pin cannot export receipts.
 
 **Result.** [A client](../docs/sdk-settings.md#speed) with a day-old file had a receipt within 3 s, against 57 s to connect without it. A replica's start from a pin was not timed again.
-**A pin does not help to verify a receipt file:** the first one still follows every epoch from the genesis, which took 100 s on 3 cores. Later ones took 11 ms.
+At first a pin did not help to verify a receipt file, which followed every epoch from the genesis. `MembershipArchive` now starts a segment at the pin: 0.25 s instead of 88 s, in one run on 3 quiet cores.
+A receipt from before the pin, or of an added region, still takes the long path. The command at first did not pass its pins to that class; the benchmark calls the class directly, so a model-run test found it.
 
 **Restarts.** A replica read every proof before it was complete: 413 MB a year. It now reads at most 8,192, and a truncated file shows without a read. The slow cycle starts where the clock says, and covers a year's proofs in 46 minutes.
 Until then a damaged old proof can go unnoticed during a handover, as a damaged old entry can.

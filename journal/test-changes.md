@@ -203,3 +203,5 @@ A model-run review read the modified and deleted test lines from ec3086a3 to 310
 | `Iso20022VectorsTest` | The public samples must be valid, where they had to fail for a missing account. The schema comparison moved to `MessageSchemaTest`, and covers every available schema. | Agents now select the accounts. |
 | `Pacs002WriterTest` | It is `TransactionStatusTest`, reads the new page, and covers more results. | The table moved. |
 | `ArchitectureTest` | `gateway` may use `paymentfiles`. | They share one implementation. Neither uses the replica's code. |
+
+`SealedSegmentTest` counted the three files that one call deleted below the floor. Pinning and deleting are now separate calls, so it checks the first stored position after each.

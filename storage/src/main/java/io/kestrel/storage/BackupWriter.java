@@ -41,12 +41,19 @@ public final class BackupWriter {
    * @param requiresAllProofs false for a replica's directory, since a replica fetches the rest
    */
   public BackupPrefix writeCopy(Path target, boolean requiresAllProofs) throws IOException {
+    return writeCopy(target, requiresAllProofs, () -> {});
+  }
+
+  /** Does the same, and first runs {@code writeOtherFiles} under the target's lock. */
+  public BackupPrefix writeCopy(Path target, boolean requiresAllProofs, Runnable writeOtherFiles)
+      throws IOException {
     Backup.requireEmptyTarget(target);
     FileSystemDirectory root = FileSystemDirectory.create(target);
     try (var _ = FileStorage.lockDirectory(target)) {
       if (!Backup.isNewFirstVoter(target)) {
         new DataLabel(networkId, null, null).writeTo(root);
       }
+      writeOtherFiles.run();
       copyLedger(root, null, requiresAllProofs);
       return BackupPrefix.EMPTY;
     }

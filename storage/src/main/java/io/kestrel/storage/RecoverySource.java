@@ -1,9 +1,7 @@
 package io.kestrel.storage;
 
-import java.io.UncheckedIOException;
-import io.kestrel.storage.entries.SegmentTasks;
-import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.core.replica.OfflineExecution;
+import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.WriteAheadLog;
 import io.kestrel.core.sync.snapshot.Snapshot;
@@ -23,8 +21,10 @@ import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.FileSystemDirectory;
 import io.kestrel.storage.entries.SegmentCopier;
 import io.kestrel.storage.entries.SegmentScanner;
+import io.kestrel.storage.entries.SegmentTasks;
 import io.kestrel.storage.log.LogRecovery;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -179,37 +179,52 @@ public final class RecoverySource {
   }
 
   /**
- * Reads each segment from the first of {@code sources} that has it intact. The first source has all positions, and the caller compares the entries with its roots.
- */
-public static SegmentScanner.RangeScanner combineEntries(List<RecoverySource> sources) {
-List<SegmentScanner.RangeScanner> scanners = sources.stream().map(RecoverySource::openEntries).toList();
-return (range, visitor) -> {
-for (PositionRange segment : SegmentTasks.splitRange(range)) {
-long position = segment.start();
-for (byte[] entry : readSegment(sources, scanners, segment)) { visitor.visitEntry(position++, entry); }
-}};
-}
+   * Reads each segment from the first of {@code sources} that has it intact. The first source has
+   * all positions, and the caller compares the entries with its roots.
+   */
+  public static SegmentScanner.RangeScanner combineEntries(List<RecoverySource> sources) {
+    List<SegmentScanner.RangeScanner> scanners =
+        sources.stream().map(RecoverySource::openEntries).toList();
+    return (range, visitor) -> {
+      for (PositionRange segment : SegmentTasks.splitRange(range)) {
+        long position = segment.start();
+        for (byte[] entry : readSegment(sources, scanners, segment)) {
+          visitor.visitEntry(position++, entry);
+        }
+      }
+    };
+  }
 
-private static List<byte[]> readSegment(List<RecoverySource> sources, List<SegmentScanner.RangeScanner> scanners, PositionRange segment) {
-List<byte[]> entries = new ArrayList<>();
-String archiveProblem = "";
-for (int index = 0; index < sources.size(); index++) {
-long start = segment.start() + entries.size();
-long end = Math.min(segment.end(), sources.get(index).head.size());
-try {
-if (start < end) { scanners.get(index).scanRange(new PositionRange(start, end), (_, entry) -> entries.add(entry)); }
-} catch (ArchiveUnavailableException exception) {
-archiveProblem = "; " + exception.getMessage();
-} catch (DecodeException | VerificationException | UncheckedIOException _) {
-// The next source continues after the intact entries.
-}}
-if (segment.start() + entries.size() < segment.end()) {
-throw new VerificationException("no source has an intact entry at position=%d; add a disk or a backup that has it%s".formatted(segment.start() + entries.size(), archiveProblem));
-}
-return entries;
-}
+  private static List<byte[]> readSegment(
+      List<RecoverySource> sources,
+      List<SegmentScanner.RangeScanner> scanners,
+      PositionRange segment) {
+    List<byte[]> entries = new ArrayList<>();
+    String archiveProblem = "";
+    for (int index = 0; index < sources.size(); index++) {
+      long start = segment.start() + entries.size();
+      long end = Math.min(segment.end(), sources.get(index).head.size());
+      try {
+        if (start < end) {
+          scanners
+              .get(index)
+              .scanRange(new PositionRange(start, end), (_, entry) -> entries.add(entry));
+        }
+      } catch (ArchiveUnavailableException exception) {
+        archiveProblem = "; " + exception.getMessage();
+      } catch (DecodeException | VerificationException | UncheckedIOException _) {
+        // The next source continues after the intact entries.
+      }
+    }
+    if (segment.start() + entries.size() < segment.end()) {
+      throw new VerificationException(
+          "no source has an intact entry at position=%d; add a disk or a backup that has it%s"
+              .formatted(segment.start() + entries.size(), archiveProblem));
+    }
+    return entries;
+  }
 
-/** Returns the entries below the head: the stored ones, and then those of the log. */
+  /** Returns the entries below the head: the stored ones, and then those of the log. */
   public SegmentScanner.RangeScanner openEntries() {
     SegmentScanner.RangeScanner stored =
         SegmentScanner.createRangeScanner(FileStorage.openEntries(directory));
@@ -231,7 +246,8 @@ return entries;
    * Writes the entries below {@code snapshot}, and then that, as a backup in the absent {@code
    * target}.
    */
-  public static void copyPrefix(SegmentScanner.RangeScanner entries, Snapshot snapshot, Path target, LongConsumer onProgress)
+  public static void copyPrefix(
+      SegmentScanner.RangeScanner entries, Snapshot snapshot, Path target, LongConsumer onProgress)
       throws IOException {
     FileSystemDirectory root = FileSystemDirectory.create(target);
     try (SegmentCopier copier =

@@ -128,7 +128,7 @@ final class ReceiptVerifier implements AutoCloseable {
     }
   }
 
-  private Configuration resolveConfiguration(
+  Configuration resolveConfiguration(
       Configuration first, long epoch, List<ConfigurationProof> proofs) {
     Path directory = membershipDirectory;
     if (directory == null) {
@@ -144,7 +144,8 @@ final class ReceiptVerifier implements AutoCloseable {
             (trusted, lastEpoch) ->
                 callNetwork(
                     requireProfile(trusted),
-                    client -> client.getConfigurationProofs(trusted, lastEpoch)))
+                    client -> client.getConfigurationProofs(trusted, lastEpoch)),
+            pins)
         .resolveConfiguration(first, epoch, proofs);
   }
 

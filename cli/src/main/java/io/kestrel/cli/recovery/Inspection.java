@@ -1,11 +1,10 @@
 package io.kestrel.cli.recovery;
 
-import io.kestrel.storage.entries.SegmentScanner;
 import io.kestrel.command.Table;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.protocol.crypto.Hash;
-import io.kestrel.storage.RecoverySource;
+import io.kestrel.storage.entries.SegmentScanner;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -15,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the surviving sources hold.
  *
- * @param entries those of the longest source, which are audited from {@code
- *     firstReplayedPosition} on
+ * @param entries those of the longest source, which are audited from {@code firstReplayedPosition}
+ *     on
  * @param longest the ledger after those entries
  * @param proved the longest prefix for which f + 1 voters of one region vouch, or null
  */

@@ -1,6 +1,5 @@
 package io.kestrel.cli.recovery;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.auditor.AuditOptions;
@@ -50,6 +49,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +87,7 @@ final class PrefixProver {
 
   private final Genesis genesis;
   private final List<RecoverySource> sources = new ArrayList<>();
-private final List<Disk> disks = new ArrayList<>();
+  private final List<Disk> disks = new ArrayList<>();
   private final PriorityQueue<Claim> claims =
       new PriorityQueue<>(Comparator.comparingLong(claim -> claim.head().size()));
   private final Map<Long, ClaimedEntry> claimedEntriesByPosition = new HashMap<>();
@@ -140,7 +140,8 @@ private final List<Disk> disks = new ArrayList<>();
   }
 
   private void addSource(RecoverySource source) {
-    sources.add(source); String name = source.getName();
+    sources.add(source);
+    String name = source.getName();
     if (source.hasDamagedLog()) {
       damagedLogs.add(name);
     }
@@ -195,7 +196,10 @@ private final List<Disk> disks = new ArrayList<>();
           "no source holds a ledger of this network; pass further disks or backups");
     }
     RangeScanner entries;
-try { entries = RecoverySource.combineEntries(Stream.concat(Stream.of(source), sources.stream()).distinct().toList());
+    try {
+      entries =
+          RecoverySource.combineEntries(
+              Stream.concat(Stream.of(source), sources.stream()).distinct().toList());
       if (agreed != null
           && size - agreed.frontier().getSize()
               < Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SUFFIX_ENTRY) {

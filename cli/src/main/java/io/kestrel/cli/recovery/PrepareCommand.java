@@ -1,6 +1,5 @@
 package io.kestrel.cli.recovery;
 
-import io.kestrel.storage.RecoverySource;
 import io.kestrel.client.Signer;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
@@ -19,6 +18,7 @@ import io.kestrel.protocol.genesis.Recovery;
 import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.storage.Backup;
 import io.kestrel.storage.RecoveredRuns;
+import io.kestrel.storage.RecoverySource;
 import io.kestrel.support.GenesisFile;
 import io.kestrel.support.InputException;
 import java.io.IOException;
@@ -149,7 +149,11 @@ final class PrepareCommand implements Callable<Integer> {
   private void copyLedger(Inspection inspection, Snapshot kept) throws IOException {
     Path target = outputDirectory.resolve(LEDGER_DIRECTORY);
     try (ProgressBar progress = output.startProgressBar("copy")) {
-      RecoverySource.copyPrefix(inspection.entries(), kept, target, count -> progress.update(count, kept.frontier().getSize()));
+      RecoverySource.copyPrefix(
+          inspection.entries(),
+          kept,
+          target,
+          count -> progress.update(count, kept.frontier().getSize()));
     }
     RecoveredRuns.copyRuns(kept.ledgerState(), sources.getDirectories(), target);
   }

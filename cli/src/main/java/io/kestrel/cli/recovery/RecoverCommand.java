@@ -172,10 +172,15 @@ public final class RecoverCommand {
                   prepared.withSnapshot(first),
                   genesis.getNetworkId(),
                   count -> progress.update(count, prefix.size()))
-              .writeCopy(configuration.dataDirectory(), /* requiresAllProofs= */ false);
+              .writeCopy(
+                  configuration.dataDirectory(),
+                  /* requiresAllProofs= */ false,
+                  () ->
+                      RecoveredRuns.copyRuns(
+                          first.ledgerState(),
+                          List.of(prepared.getDirectory()),
+                          configuration.dataDirectory()));
     }
-    RecoveredRuns.copyRuns(
-        first.ledgerState(), List.of(prepared.getDirectory()), configuration.dataDirectory());
     output.print(
         prefix,
         "Installed %d entries in %s. Now start the replica."

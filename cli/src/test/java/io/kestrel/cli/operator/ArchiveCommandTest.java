@@ -1,7 +1,5 @@
 package io.kestrel.cli.operator;
 
-import java.util.Map;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.BankNetwork;
@@ -43,7 +41,9 @@ import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -167,16 +167,21 @@ class ArchiveCommandTest {
         .isNull();
 
     // Each disk lacks another retained segment.
-Map<Path, Path> movedFiles = new HashMap<>();
-for (Path disk : List.of(first, last)) {
-Path entries = disk.resolve("entries");
-Path file = entries.resolve(new FileSystemDirectory(entries).listFiles(".segment").get(movedFiles.size()));
-movedFiles.put(file, Files.move(file, directory.resolve(file.getFileName())));
-}
-assertThat(EmbeddedNetwork.runCommand("recover", "inspect", genesis, first, last)).isEqualTo(report);
-for (Map.Entry<Path, Path> moved : movedFiles.entrySet()) { Files.move(moved.getValue(), moved.getKey()); }
+    Map<Path, Path> movedFiles = new HashMap<>();
+    for (Path disk : List.of(first, last)) {
+      Path entries = disk.resolve("entries");
+      Path file =
+          entries.resolve(
+              new FileSystemDirectory(entries).listFiles(".segment").get(movedFiles.size()));
+      movedFiles.put(file, Files.move(file, directory.resolve(file.getFileName())));
+    }
+    assertThat(EmbeddedNetwork.runCommand("recover", "inspect", genesis, first, last))
+        .isEqualTo(report);
+    for (Map.Entry<Path, Path> moved : movedFiles.entrySet()) {
+      Files.move(moved.getValue(), moved.getKey());
+    }
 
-Path damaged = first.resolve("id-runs");
+    Path damaged = first.resolve("id-runs");
     List<String> names = new FileSystemDirectory(damaged).listFiles(".run");
     byte[] bytes = Files.readAllBytes(damaged.resolve(names.getFirst()));
     bytes[bytes.length - 1] ^= 1;
