@@ -205,3 +205,15 @@ A model-run review read the modified and deleted test lines from ec3086a3 to 310
 | `ArchitectureTest` | `gateway` may use `paymentfiles`. | They share one implementation. Neither uses the replica's code. |
 
 `SealedSegmentTest` counted the three files that one call deleted below the floor. Pinning and deleting are now separate calls, so it checks the first stored position after each.
+
+### The fifth review
+
+A model-run review read the modified tests from 83c5af03 to 1bdc3f13, and had written none of them. No fault test's limit or load got weaker, and no seed was dropped.
+
+| test | change |
+| --- | --- |
+| `ArchitectureTest` | **Looser:** it exempts the SDK's cycles, and lets `gateway` use `paymentfiles`. |
+| `SuccessorRefusalTest` | Its changed cases no longer cover an older genesis. |
+| `PacingTest` | A new case uses a pressure of 60 instead of 90, since the threshold went from 30 to 20. |
+| `HealthReportingTest` | It stops a replica before it checks the metrics' names, since a metric without samples is omitted. |
+| `RecoverCommandTest` | Where SoftHSM is installed, it no longer co-signs with a key file. |
