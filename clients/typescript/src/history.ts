@@ -41,10 +41,12 @@ export function resolveItemWithHistory<Entry extends TransferEntry>(
       ? { status: "conflict", entry: payment }
       : resolution;
   }
+  const targetId = findAliasTargetId(item, entriesByKey);
+  if (targetId && !entriesByKey.has(targetId) && !absentKeys.has(targetId)) {
+    return { status: "look up", keys: [targetId] };
+  }
   // With an alias of its own ID, the item would be recorded as a duplicate of that alias, unpaid.
-  const alternateEntry = findEntry(item.alternateId);
-  const hasAlias = alternateEntry && findClaimTarget(alternateEntry.item) === item.id;
-  const next = hasAlias ? { ...item, alternateId: undefined } : item;
+  const next = targetId === item.id ? { ...item, alternateId: undefined } : item;
   if (nameEntry) {
     const hasDerivedId = next.alternateId !== undefined;
     return resolveItem({ ...next, id: nameKey!, hasDerivedId }, entriesByKey, absentKeys);
@@ -58,11 +60,24 @@ export function needsResendCheck(
   entriesByKey: ReadonlyMap<string, TransferEntry>,
 ): boolean {
   const alternateEntry = item.alternateId && entriesByKey.get(item.alternateId);
+  const targetId = findAliasTargetId(item, entriesByKey);
+  const targetEntry = targetId && entriesByKey.get(targetId);
   return (
     (item.alternateId ?? item.reusedTxIdKey) !== undefined &&
     !entriesByKey.has(item.id) &&
-    (!alternateEntry || isLegacyClaim(alternateEntry.item))
+    (!alternateEntry || isLegacyClaim(alternateEntry.item)) &&
+    // A conflict with an unpaid target could hide a payment of 0.1.0.
+    !(targetEntry && hasTakenEffect(targetEntry))
   );
+}
+
+/** Returns the ID that the claim of `alternateId` names, if there is one. */
+function findAliasTargetId(
+  { alternateId }: Item,
+  entriesByKey: ReadonlyMap<string, TransferEntry>,
+): string | undefined {
+  const entry = alternateId === undefined ? undefined : entriesByKey.get(alternateId);
+  return entry && findClaimTarget(entry.item);
 }
 
 /** Release 0.1.0 hashed a CSV row's UUID without hyphens as a name, if it began with a letter. */

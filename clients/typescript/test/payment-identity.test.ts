@@ -227,6 +227,24 @@ test("refuses a possible resend of a payment whose TxId is unrecorded", async ()
   assert.equal(region.paymentCount, 3);
 });
 
+test("a TxId's claim skips the resend check only if its target is paid", async () => {
+  region.hasBankStartedMigrated = false;
+  client = region.openClient({ resendIndexFile: writeResendIndex([5n]) });
+  const submitWithKeys = (id: string, alternateId: string) => submitPayment(id, { alternateId });
+  for (const sendKeys of [cancelPayment, submitWithKeys]) {
+    for (const resultCode of [0, UNKNOWN_PAYER_ACCOUNT, undefined]) {
+      const [targetId, alternateId] = [randomUUID(), randomUUID()];
+      recordClaim(alternateId, `alias/${targetId}`);
+      if (resultCode !== undefined) {
+        region.recordItem(createItem({ ...CONTENT, id: targetId }), resultCode);
+      }
+      const expected = resultCode === 0 ? /^conflict 0$/ : / ID_AMBIGUOUS$/;
+
+      assert.match(await sendKeys(randomUUID(), alternateId), expected);
+    }
+  }
+});
+
 test("refuses a new UETR and TxId without this bank's resend index", async () => {
   region.hasBankStartedMigrated = false;
   for (const resendIndexFile of [undefined, join(directory, "missing"), writeResendIndex([], 2)]) {

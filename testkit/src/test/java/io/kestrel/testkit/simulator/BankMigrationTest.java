@@ -93,6 +93,34 @@ final class BankMigrationTest extends PaymentScenario {
   }
 
   @Test
+  void claimOfAPaidUetrIsAConflictWithoutAConfirmation() throws IOException {
+    recordClaim(TX_ID, "alias/" + UETR);
+    long position = assertSaved(submitTransfer(createPayment(UETR, null)), OK);
+    migrateBank();
+    bank = bank.withResendIndex(writeResendIndex(0, 10));
+
+    assertThat(assertConflict(cancelKeys(OTHER_UETR, TX_ID)).getPosition()).isEqualTo(position);
+    assertThat(assertConflict(submitTransfer(createPayment(LETTER_UUID, TX_ID))).getPosition())
+        .isEqualTo(position);
+    assertThat(getPaidAmount()).isEqualTo(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void claimOfAnUnpaidUetrNeedsAConfirmation(boolean isCancelled) throws IOException {
+    recordClaim(TX_ID, "alias/" + LETTER_UUID);
+    migrateBank();
+    if (isCancelled) {
+      assertSaved(cancelKeys(LETTER_UUID, null), CANCELLED);
+    }
+    writeResendIndex(0, 10);
+
+    assertRefused(
+        await(openOtherClient().cancelTransfer(createPayment(OTHER_UETR, TX_ID))),
+        ErrorCode.ID_AMBIGUOUS);
+  }
+
+  @Test
   void onlyANewUetrWithATxIdNeedsTheResendIndex() throws IOException {
     migrateBank();
     for (BankClient client :

@@ -1,5 +1,8 @@
 package io.kestrel.client.internal.submission;
 
+import static java.util.Objects.requireNonNull;
+import io.kestrel.client.PaymentResolver;
+import org.jspecify.annotations.Nullable;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.internal.legacy.LegacyClaims;
@@ -166,8 +169,18 @@ public final class HistoryCheck {
     if (submission.isFinished() || !keys.stream().allMatch(results::isDecided)) {
       return;
     }
-    submission.markHistoryChecked();
     Map<UUID, TransferReceipt> entries = results.getEntries();
+    UUID id = submission.getTransfer().id();
+    UUID targetId = findAliasTargetId(submission, entries);
+    if (targetId != null
+        && !keys.contains(targetId)
+        && !entries.containsKey(id)
+        && submission.findResendRefusal() != null) {
+      // The submission is deferred, and its next look-up includes targetId.
+      submission.setAliasTargetId(targetId);
+      return;
+    }
+    submission.markHistoryChecked();
     FormerKeys formerKeys = submission.getFormerKeys();
     for (UUID key : formerKeys.toList()) {
       TransferReceipt entry = entries.get(key);
@@ -175,7 +188,6 @@ public final class HistoryCheck {
         submission.addEntry(key, entry);
       }
     }
-    UUID id = submission.getTransfer().id();
     if (entries.containsKey(id)) {
       // A recorded ID cannot pay again.
       return;
@@ -201,7 +213,11 @@ public final class HistoryCheck {
         submission.getIds().stream()
             .map(entries::get)
             .anyMatch(entry -> entry != null && !LegacyClaims.isClaim(entry.getTransfer()));
-    String refusal = isRecorded ? null : submission.findResendRefusal();
+    UUID targetId = submission.getAliasTargetId();
+    TransferReceipt target = targetId == null ? null : entries.get(targetId);
+    // A conflict with an unpaid target could hide a payment of 0.1.0.
+    boolean isTargetPaid = target != null && PaymentResolver.hasTakenEffect(target);
+    String refusal = isRecorded || isTargetPaid ? null : submission.findResendRefusal();
     if (refusal != null) {
       submission.finish(new Outcome.Refused(ErrorCode.ID_AMBIGUOUS, refusal));
     }
@@ -209,17 +225,20 @@ public final class HistoryCheck {
 
   /** With both keys, the transfer would be recorded as a duplicate of its own alias, unpaid. */
   private static void omitAliasOfId(Submission submission, Map<UUID, TransferReceipt> entries) {
-    UUID alternateId = submission.getTransfer().alternateId();
-    if (alternateId == null) {
-      return;
-    }
-    TransferReceipt entry = entries.get(alternateId);
-    if (entry != null
-        && LegacyClaims.isClaim(entry.getTransfer())
-        && submission.getTransfer().id().equals(LegacyClaims.findTargetId(entry.getTransfer()))) {
-      submission.addEntry(alternateId, entry);
+    if (submission.getTransfer().id().equals(findAliasTargetId(submission, entries))) {
+      UUID alternateId = requireNonNull(submission.getTransfer().alternateId());
+      submission.addEntry(alternateId, requireNonNull(entries.get(alternateId)));
       submission.omitAlternateId();
     }
+  }
+
+  private static @Nullable UUID findAliasTargetId(
+      Submission submission, Map<UUID, TransferReceipt> entries) {
+    UUID alternateId = submission.getTransfer().alternateId();
+    TransferReceipt entry = alternateId == null ? null : entries.get(alternateId);
+    return entry != null && LegacyClaims.isClaim(entry.getTransfer())
+        ? LegacyClaims.findTargetId(entry.getTransfer())
+        : null;
   }
 
   private static Outcome createAmbiguityRefusal(UUID uetr, TransferReceipt txIdPayment) {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One call of {@link BankClient#submit}. After the inbox, only the connection's thread uses it. */
 final class Submission {
-  /** The ID, its name key, and the alternate ID or the reused {@code TxId}. */
+  /** The ID, its name key, and the alternate ID, its alias target or the reused {@code TxId}. */
   static final int MAX_LOOKUP_KEY_COUNT = 3;
 
   /** An outcome that is decided at the deadline gets this many ticks for its write. */
@@ -47,6 +47,7 @@ final class Submission {
   private Map<UUID, TransferReceipt> entries = Map.of();
   private @Nullable Failure waitFailure;
   private @Nullable FormerKeys formerKeys;
+  private @Nullable UUID aliasTargetId;
   private long refusalSequence;
   private int readGapCount;
   private int storeTickCount;
@@ -134,9 +135,19 @@ final class Submission {
 
   /** Returns the keys that {@link HistoryCheck} decides. A sole key needs no look-up. */
   List<UUID> listHistoryKeys() {
-    return ids.size() == 1 && getFormerKeys().isEmpty()
+    List<UUID> keys = aliasTargetId == null ? ids : List.of(ids.get(0), aliasTargetId);
+    return keys.size() == 1 && getFormerKeys().isEmpty()
         ? List.of()
-        : Stream.concat(ids.stream(), getFormerKeys().toList().stream()).toList();
+        : Stream.concat(keys.stream(), getFormerKeys().toList().stream()).toList();
+  }
+
+  /** Returns the ID that the alternate ID's claim names, if {@link HistoryCheck} needs it. */
+  @Nullable UUID getAliasTargetId() {
+    return aliasTargetId;
+  }
+
+  void setAliasTargetId(UUID targetId) {
+    aliasTargetId = targetId;
   }
 
   /** Applies the {@link ResendCheck} if the caller passed a UETR and a {@code TxId}. */
