@@ -243,6 +243,17 @@ class Iso20022Test {
   }
 
   @Test
+  void rejectsAMessageAboveTheOpenTransferLimit() throws IOException {
+    String message = createMessage("pacs028", UUID.randomUUID())
+            .replace("<TxInf>", "<TxInf><OrgnlTxId>T</OrgnlTxId></TxInf>".repeat(32_768) + "<TxInf>");
+
+    Reply reply = payer.sendPost("/v1/iso20022", message);
+
+    assertThat(reply.status()).as(reply.text()).isEqualTo(413);
+    assertThat(reply.text()).contains("32769 transactions");
+  }
+
+  @Test
   void rejectsIdentifiersOfDifferentPayments() throws Exception {
     UUID id = UUID.randomUUID();
     String message = createMessage("pacs008", id);

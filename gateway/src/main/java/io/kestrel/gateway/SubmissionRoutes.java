@@ -1,6 +1,7 @@
 package io.kestrel.gateway;
 
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
+import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
 import static java.net.HttpURLConnection.HTTP_GATEWAY_TIMEOUT;
 import static java.net.HttpURLConnection.HTTP_GONE;
 import static java.net.HttpURLConnection.HTTP_OK;
@@ -23,6 +24,7 @@ import java.util.stream.IntStream;
 
 /** The calls that submit and cancel transfers. Thread-safe. */
 final class SubmissionRoutes {
+  private static final int MAX_OPEN_TRANSFER_COUNT = 32_768;
   static final int HTTP_UNPROCESSABLE = 422;
 
   record BatchResult(int settledCount, List<OutcomeView> outcomes) {}
@@ -36,7 +38,7 @@ final class SubmissionRoutes {
   private final GatewayMetrics metrics;
 
   /** As many as a replica's pool holds for one bank. */
-  private final ConcurrencyLimit openTransfers = new ConcurrencyLimit("open transfers", 32_768);
+  private final ConcurrencyLimit openTransfers = new ConcurrencyLimit("open transfers", MAX_OPEN_TRANSFER_COUNT);
 
   SubmissionRoutes(
       BankClient bank,
@@ -88,6 +90,10 @@ final class SubmissionRoutes {
   }
 
   ConcurrencyLimit.Reservation reserveTransfers(int transferCount) {
+    if (transferCount > MAX_OPEN_TRANSFER_COUNT) {
+      throw new HttpError(HTTP_ENTITY_TOO_LARGE, "too_large",
+          "the body has %d transactions, over the limit of %d; split it".formatted(transferCount, MAX_OPEN_TRANSFER_COUNT));
+    }
     return openTransfers.reserveUnits(transferCount);
   }
 
