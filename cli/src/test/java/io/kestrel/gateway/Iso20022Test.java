@@ -244,8 +244,10 @@ class Iso20022Test {
 
   @Test
   void rejectsAMessageAboveTheOpenTransferLimit() throws IOException {
-    String message = createMessage("pacs028", UUID.randomUUID())
-            .replace("<TxInf>", "<TxInf><OrgnlTxId>T</OrgnlTxId></TxInf>".repeat(32_768) + "<TxInf>");
+    String message =
+        createMessage("pacs028", UUID.randomUUID())
+            .replace(
+                "<TxInf>", "<TxInf><OrgnlTxId>T</OrgnlTxId></TxInf>".repeat(32_768) + "<TxInf>");
 
     Reply reply = payer.sendPost("/v1/iso20022", message);
 

@@ -38,7 +38,8 @@ final class SubmissionRoutes {
   private final GatewayMetrics metrics;
 
   /** As many as a replica's pool holds for one bank. */
-  private final ConcurrencyLimit openTransfers = new ConcurrencyLimit("open transfers", MAX_OPEN_TRANSFER_COUNT);
+  private final ConcurrencyLimit openTransfers =
+      new ConcurrencyLimit("open transfers", MAX_OPEN_TRANSFER_COUNT);
 
   SubmissionRoutes(
       BankClient bank,
@@ -91,8 +92,11 @@ final class SubmissionRoutes {
 
   ConcurrencyLimit.Reservation reserveTransfers(int transferCount) {
     if (transferCount > MAX_OPEN_TRANSFER_COUNT) {
-      throw new HttpError(HTTP_ENTITY_TOO_LARGE, "too_large",
-          "the body has %d transactions, over the limit of %d; split it".formatted(transferCount, MAX_OPEN_TRANSFER_COUNT));
+      throw new HttpError(
+          HTTP_ENTITY_TOO_LARGE,
+          "too_large",
+          "the body has %d transactions, over the limit of %d; split it"
+              .formatted(transferCount, MAX_OPEN_TRANSFER_COUNT));
     }
     return openTransfers.reserveUnits(transferCount);
   }

@@ -12,7 +12,9 @@ import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,14 @@ import org.jspecify.annotations.Nullable;
 final class IdLog implements IdMap {
   private record FileVersion(long modifiedMillis, long length) {}
 
+  /** The latest file read of one {@link #runLookupBatch} call. */
+  private static final class LookupBatch {
+    private long appendCount = -1;
+    private @Nullable IdTable currentTable;
+    private boolean isDamaged;
+  }
+
+  private final Map<Thread, LookupBatch> batchesByThread = new ConcurrentHashMap<>();
   private final Path path;
   private final Path oldPath;
   private final IdLogReader currentReader;
@@ -49,6 +59,7 @@ final class IdLog implements IdMap {
   private @Nullable FileVersion oldVersion;
   private boolean areOlderFilesRead;
   private int readGapCount;
+  private long appendCount;
 
   // The first record that this object has synced. Files that lack it have been replaced.
   private long firstKey;
@@ -78,19 +89,49 @@ final class IdLog implements IdMap {
     return nextSync;
   }
 
+  /**
+   * Runs {@code task}, in which {@link #getValues} reads the files only at its first call, and
+   * after each append of this object.
+   */
+  void runLookupBatch(Runnable task) {
+    batchesByThread.put(Thread.currentThread(), new LookupBatch());
+    try {
+      task.run();
+    } finally {
+      batchesByThread.remove(Thread.currentThread());
+    }
+  }
+
+  /** Makes the calling thread's next {@link #getValues} read the files. */
+  void invalidateLookupBatch() {
+    LookupBatch batch = batchesByThread.get(Thread.currentThread());
+    if (batch != null) {
+      batch.appendCount = -1;
+    }
+  }
+
   @Override
   public synchronized long[] getValues(long[] keys) throws IOException {
-    readNewRecords();
-    if (!areOlderFilesRead) {
-      readOlderFiles();
+    LookupBatch batch = batchesByThread.getOrDefault(Thread.currentThread(), new LookupBatch());
+    // Another thread's read may have found a rotated or replaced file.
+    if (batch.appendCount != appendCount
+        || batch.isDamaged
+        || !currentReader.getTable().equals(batch.currentTable)
+        || !areOlderFilesRead) {
+      readNewRecords();
+      if (!areOlderFilesRead) {
+        readOlderFiles();
+      }
+      batch.isDamaged =
+          findInTables(DAMAGE_KEY) > 0
+              || archivedRuns.stream().anyMatch(run -> run.startsWithKey(DAMAGE_KEY))
+              || (firstValue > 0 && findValue(firstKey) < firstValue);
+      batch.appendCount = appendCount;
+      batch.currentTable = currentReader.getTable();
     }
-    boolean isDamaged =
-        findInTables(DAMAGE_KEY) > 0
-            || archivedRuns.stream().anyMatch(run -> run.startsWithKey(DAMAGE_KEY))
-            || (firstValue > 0 && findValue(firstKey) < firstValue);
-    return Arrays.stream(keys)
-        .map(key -> isDamaged ? UNKNOWN_VALUE : findLocalValue(key))
-        .toArray();
+    long[] values = new long[keys.length];
+    Arrays.setAll(values, index -> batch.isDamaged ? UNKNOWN_VALUE : findLocalValue(keys[index]));
+    return values;
   }
 
   @Override
@@ -186,6 +227,7 @@ final class IdLog implements IdMap {
     } finally {
       synchronized (this) {
         syncingEntries = new IdTable();
+        appendCount++;
       }
     }
   }

@@ -106,6 +106,26 @@ public final class SentIds {
     return sentIds instanceof IdLog log ? log.createSenderLock() : null;
   }
 
+  /**
+   * Runs {@code task}, whose look-ups of expiries and calls of {@link #cancelWaiting} share file
+   * reads. Each sees all records of this object, and those that other processes had synced before
+   * {@code task} began or before this object's latest sync ended.
+   */
+  public void runLookupBatch(Runnable task) {
+    if (sentIds instanceof IdLog log) {
+      log.runLookupBatch(task);
+    } else {
+      task.run();
+    }
+  }
+
+  /** Makes the calling thread's {@link #runLookupBatch}, if any, read the files again. */
+  public void invalidateLookupBatch() {
+    if (sentIds instanceof IdLog log) {
+      log.invalidateLookupBatch();
+    }
+  }
+
   /** Must complete, like {@link #recordNetworkEpoch}, before the request leaves the process. */
   public CompletableFuture<Void> recordSent(int bankId, List<UUID> ids, long expiryMillis) {
     return sentIds.putAll(computeKeys(bankId, ids), 2 * expiryMillis);

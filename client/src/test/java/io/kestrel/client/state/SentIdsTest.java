@@ -2,6 +2,7 @@ package io.kestrel.client.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.TreeHead;
@@ -38,6 +39,47 @@ class SentIdsTest {
 
     ids.recordAbsent(BANK_ID, ID, 2_001, 0);
     assertThat(ids.findOpenExpiryMillis(BANK_ID, ID)).isZero();
+  }
+
+  @Test
+  void lookupBatchRereadsTheFilesOnlyAfterItsOwnSyncOrAnInvalidation() {
+    IdLog log = openLog();
+    IdLog otherLog = openLog();
+
+    log.runLookupBatch(
+        () -> {
+          assertValue(log, 1, 0);
+          writeValue(otherLog, 1, 2);
+          assertValue(log, 1, 0);
+
+          writeValue(log, 2, 2);
+          assertValue(log, 1, 2);
+          assertValue(log, 2, 2);
+
+          writeValue(otherLog, 1, 4);
+          log.invalidateLookupBatch();
+          assertValue(log, 1, 4);
+          writeValue(otherLog, 1, 6);
+        });
+
+    assertValue(log, 1, 6);
+  }
+
+  private IdLog openLog() {
+    return new IdLog(
+        directory.resolve("state.sent"),
+        new StateLock(directory.resolve("state.lock")),
+        Runnable::run);
+  }
+
+  private static void writeValue(IdLog log, long key, long value) {
+    log.putAll(new long[] {key}, value);
+    log.sync();
+  }
+
+  private static void assertValue(IdLog log, long key, long expectedValue) {
+    assertThat(assertDoesNotThrow(() -> log.getValues(new long[] {key})))
+        .containsExactly(expectedValue);
   }
 
   @Test

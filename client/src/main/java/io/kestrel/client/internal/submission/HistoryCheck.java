@@ -1,9 +1,9 @@
 package io.kestrel.client.internal.submission;
 
 import static java.util.Objects.requireNonNull;
-import io.kestrel.client.PaymentResolver;
-import org.jspecify.annotations.Nullable;
+
 import io.kestrel.client.Outcome;
+import io.kestrel.client.PaymentResolver;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.internal.legacy.LegacyClaims;
 import io.kestrel.client.internal.lookup.FormerKeys;
@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consults a bank's history from before 0.4.0, before one of its transfers is first sent

@@ -97,6 +97,15 @@ public final class SentIdRecorder {
     return expiryMillis;
   }
 
+  /** Runs {@code task}, whose refusals share file reads. Runs on any thread. */
+  void runLookupBatch(Runnable task) {
+    sentIds.runLookupBatch(task);
+  }
+
+  void invalidateLookupBatch() {
+    sentIds.invalidateLookupBatch();
+  }
+
   /** Returns whether the client is known to have sent none of the IDs. */
   boolean isNew(Submission submission) {
     try {
@@ -384,9 +393,14 @@ public final class SentIdRecorder {
   }
 
   private void runCallbacks() {
-    for (Runnable callback = callbacks.poll(); callback != null; callback = callbacks.poll()) {
-      callback.run();
-    }
+    runLookupBatch(
+        () -> {
+          for (Runnable callback = callbacks.poll();
+              callback != null;
+              callback = callbacks.poll()) {
+            callback.run();
+          }
+        });
   }
 
   private static List<UUID> listIds(List<Submission> submissions) {

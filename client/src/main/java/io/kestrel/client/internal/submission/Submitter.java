@@ -152,12 +152,14 @@ public final class Submitter {
   }
 
   private CompletableFuture<Outcome> addSubmission(Submission submission) {
+    // A callback can submit within a batch, whose file read precedes this submission.
+    sentIds.invalidateLookupBatch();
     int excessCount = reporter.addOutstanding(submission) - settings.maxOutstandingTransfers();
-    // A retry cannot be refused, and would end as unknown. So it may exceed the limit by half.
-    if (excessCount > settings.maxOutstandingTransfers() / 2
-        || (excessCount > 0 && !reporter.mayBeRecorded(submission))) {
-      submission.finish(limitRefusal);
-      return submission.getFuture();
+    if (excessCount > 0) {
+      sentIds.runLookupBatch(() -> refuseExcess(submission, excessCount));
+      if (submission.isFinished()) {
+        return submission.getFuture();
+      }
     }
     submission.setBaseline(sentIds.readBaseline(scheduler));
     inbox.add(submission);
@@ -167,6 +169,14 @@ public final class Submitter {
       wakeIfIdle();
     }
     return submission.getFuture();
+  }
+
+  /** A retry cannot be refused, and would end as unknown. So it may exceed the limit by half. */
+  private void refuseExcess(Submission submission, int excessCount) {
+    if (excessCount > settings.maxOutstandingTransfers() / 2
+        || !reporter.mayBeRecorded(submission)) {
+      submission.finish(limitRefusal);
+    }
   }
 
   /** Runs on any thread. */
@@ -337,14 +347,18 @@ public final class Submitter {
     }
   }
 
-  public void onTick() {
-    long nowNanos = scheduler.getMonotonicNanos();
+  private void refuseBacklog(long nowNanos) {
     blockedBanks.forEach(bank -> bank.refuseOverdue(nowNanos, router::describeProblem));
     requeueLimitedBanks();
     for (BankQueue bank : readyBanks) {
       bank.shedBacklog(nowNanos, submission -> refusals.refuseSubmission(submission, OVERLOAD));
       bank.refuseOverdue(nowNanos, () -> OVERLOAD_CAUSE);
     }
+  }
+
+  public void onTick() {
+    long nowNanos = scheduler.getMonotonicNanos();
+    sentIds.runLookupBatch(() -> refuseBacklog(nowNanos));
     List<Submission> deferred = new ArrayList<>(refusals.onTick());
     deferred.addAll(historyCheck.onTick(router));
     for (int index = deferred.size() - 1; index >= 0; index--) {
