@@ -92,14 +92,14 @@ final class HandoverMutations {
             "historyComplete"),
         new Mutation(
             "one voter's view counts",
-            "client.MembershipPoll",
+            "client.internal.operator.MembershipPoll",
             "return views.size() >= source.getQuorumSize()",
             "views.add(reply.getMembership()); return views.size() > 0",
             createLiarDetector("falseViewDecidesNothing"),
             "view"),
         new Mutation(
             "one voter chooses the result code",
-            "client.session.FailureTally",
+            "client.internal.session.FailureTally",
             "failure.getResultCode(),",
             "0,",
             createLiarDetector("falseResultCodeDoesNotReplaceTheRejection"),

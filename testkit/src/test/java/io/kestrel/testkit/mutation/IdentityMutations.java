@@ -35,7 +35,7 @@ final class IdentityMutations {
             "P1: "),
         new Mutation(
             "identity: one voter turns the history check off",
-            "client.BankQueue",
+            "client.internal.submission.BankQueue",
             "return !disablesHistoryCheck;",
             "return true;",
             Detector.create("simulator.FalseHistoryHintTest", "oneVoterCannotHideAnOldPayment"),

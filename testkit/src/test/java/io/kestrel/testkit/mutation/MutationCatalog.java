@@ -76,7 +76,7 @@ final class MutationCatalog {
             "includes the receipt"),
         new Mutation(
             "receipt returned before the state for a later read is saved",
-            "client.OutcomeReporter",
+            "client.internal.submission.OutcomeReporter",
             "trustedState .save()",
             "java.util.concurrent.CompletableFuture.completedFuture(null)",
             Detector.create(
@@ -225,8 +225,8 @@ long getAcceptedHeight(int clusterId, CutId term) {
         new Mutation(
             "cut committed by a minority",
             "core.merge.MergeRules",
-            "getMajoritySize(topology), topology.clusterIds()",
-            "Math.max(1, (topology.clusterIds().size() - 1) / 2), topology.clusterIds()",
+            "getMajoritySize(topology), values",
+            "Math.max(1, (topology.clusterIds().size() - 1) / 2), values",
             MERGE_MODEL,
             DIVERGENT_CUTS),
         new Mutation(

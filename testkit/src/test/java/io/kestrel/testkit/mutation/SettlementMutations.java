@@ -51,7 +51,7 @@ final class SettlementMutations {
             "returns more than its original paid|the returned amount is"),
         new Mutation(
             "settlement: one voter decides a look-up",
-            "client.StatementPoll",
+            "client.internal.read.StatementPoll",
             "answer.getThreshold(session.getConfiguration())",
             "1",
             Detector.create(

@@ -35,8 +35,9 @@ final class TimeoutMutations {
         new Mutation(
             "timeout backs off during an outage",
             "core.failover.CoordinatorMonitor",
-            "timeoutStartNanos = nowNanos - timeoutNanos / 2;",
-            "timeoutStartNanos = nowNanos - timeoutNanos / 2; estimator.backOff(0);",
+            "timeoutStartNanos = nowNanos - timeoutNanos / 2; ownSlowNanos = nowNanos;",
+            "timeoutStartNanos = nowNanos - timeoutNanos / 2; ownSlowNanos = nowNanos;"
+                + " estimator.backOff(0);",
             createDetector("longOutageOfAMajorityDoesNotDelayTheReplacementOfTheCoordinator"),
             "to be less than|get a receipt"));
   }

@@ -108,10 +108,22 @@ class BufferLimitTest {
         createExchangePart(
             "ChainVerifier",
             0,
-            new SigningContext(acceptingScheme, genesis.getNetworkId()),
-            harness.chains,
-            null,
-            new Environment(null, null, null, null, acceptingScheme, diagnostics));
+            createExchangePart(
+                "ExchangeContext",
+                /* payloads= */ null,
+                new SigningContext(acceptingScheme, genesis.getNetworkId()),
+                harness.chains,
+                /* directory= */ null,
+                /* timing= */ null,
+                /* lag= */ null,
+                /* warmUp= */ null,
+                /* urgency= */ null,
+                /* roundTrips= */ null,
+                /* spreader= */ null,
+                /* countOpenFetches= */ null,
+                /* isLinkLimited= */ null,
+                /* scheduleRepair= */ null,
+                new Environment(null, null, null, null, acceptingScheme, diagnostics)));
 
     for (CertifiedBatch batch : createBatchesAboveAGap()) {
       callMethod(verifier, "accept", batch);
