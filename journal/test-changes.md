@@ -217,3 +217,5 @@ A model-run review read the modified tests from 83c5af03 to 1bdc3f13, and had wr
 | `PacingTest` | A new case uses a pressure of 60 instead of 90, since the threshold went from 30 to 20. |
 | `HealthReportingTest` | It stops a replica before it checks the metrics' names, since a metric without samples is omitted. |
 | `RecoverCommandTest` | Where SoftHSM is installed, it no longer co-signs with a key file. |
+| `CurrentReadTest` | `includesATransferThatOnlyOneCorrectVoterHasExecuted` runs seeds 1 to 6 instead of seed 1 alone. With seed 1 the reader avoided the liar after its first invalid reply, so the test passed and its mutant survived. |
+| `StateCorruption`, `BufferLimitTest`, seven mutations | Their reflective accesses and source patterns follow renamed or moved code. The faults and assertions are unchanged. |

@@ -36,7 +36,7 @@ final class IdentityMutations {
         new Mutation(
             "identity: one voter turns the history check off",
             "client.internal.submission.BankQueue",
-            "return !disablesHistoryCheck;",
+            "return !mayHaveHistory();",
             "return true;",
             Detector.create("simulator.FalseHistoryHintTest", "oneVoterCannotHideAnOldPayment"),
             "position of the resend"),

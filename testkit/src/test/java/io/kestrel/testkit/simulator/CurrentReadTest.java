@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CurrentReadTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  private final Simulation simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4));
+  private Simulation simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4));
 
   /**
    * Two correct voters are cut off after the batch is certified. The third and a liar execute it,
@@ -37,6 +37,14 @@ class CurrentReadTest {
    */
   @Test
   void includesATransferThatOnlyOneCorrectVoterHasExecuted() {
+    // The liar states a size of 0 or Long.MAX_VALUE at random, and only 0 completes that quorum.
+    for (long seed = 1; seed <= 6; seed++) {
+      simulation = new Simulation(SimulationSettings.create(seed, 4, 4, 4));
+      checkReadsFromLaggingQuorum();
+    }
+  }
+
+  private void checkReadsFromLaggingQuorum() {
     List<SimulatedReplica> voters = simulation.getReplicas(0);
     Liar liar = new Liar(simulation.getGenesis(), 0);
     voters.get(1).setHooks(liar);
