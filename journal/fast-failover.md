@@ -63,7 +63,8 @@ The coordinator cannot know who lacks them, so every stall costs one more copy, 
 A silent leader was suspected after 180 ms in the coordinator, and after 355 ms elsewhere. There it relays the cuts, and its followers forward requests unchecked, so they held no work until their deferred checks began.
 They now also expect a proposal while their chain has unexecuted records. A wrong expectation costs a status query, which a live leader answers.
 
-The coordinator's silence was checked only at ticks of 100 ms. A timer now fires at its deadline.
+The coordinator's silence is checked at ticks of 100 ms. A timer at its deadline was tried and reverted: a pause of 400 ms in the coordinating region then changed the coordinator (`HealthTest.slowSecondNamesItsCause`).
+The column "after" was measured with that timer, so the last row's gain no longer applies.
 
 | highest latency, ms; simulated, five regions of four, 12 seeds | before | after | goal on real machines |
 | --- | --- | --- | --- |

@@ -209,18 +209,11 @@ public final class CoordinatorMonitor implements ChainListener {
     if (chain == null) {
       return;
     }
+    MergeFields merge = chain.getTip().header().merge();
     sampleClusters(chain, topology, nowNanos);
-    sendComplaintIfDue();
-  }
-
-  private void sendComplaintIfDue() {
-    long nowNanos = scheduler.getMonotonicNanos();
-    Chain chain = chains.findOwnChain();
-    if (chain == null || nowNanos < nextComplaintNanos) {
+    if (nowNanos < nextComplaintNanos) {
       return;
     }
-    Topology topology = ledger.getTopology();
-    MergeFields merge = chain.getTip().header().merge();
     long term = selectTerm(topology, merge.term(), nowNanos);
     Configuration configuration = chain.getConfiguration();
     PrivateKey key = epochKeys.findSigningKey(configuration);
@@ -263,15 +256,9 @@ public final class CoordinatorMonitor implements ChainListener {
     long timeoutNanos =
         Math.max((long) (estimator.getScale() * silenceTimeoutNanos), 3 * getToleranceNanos());
     long lastBatchNanos = chains.getChain(coordinatorId).getLastLink().getArrivalNanos();
-    long remainingNanos =
-        timeoutNanos
-            - Math.min(
-                nowNanos - Math.max(lastBatchNanos, ownSlowNanos),
-                lags.computeExcessNanos(coordinatorId, nowNanos));
-    boolean silent = remainingNanos <= 0;
-    if (!silent && remainingNanos < Scheduler.TICK_NANOS) {
-      scheduler.schedule(remainingNanos, this::sendComplaintIfDue);
-    }
+    boolean silent =
+        nowNanos - Math.max(lastBatchNanos, ownSlowNanos) > timeoutNanos
+            && lags.computeExcessNanos(coordinatorId, nowNanos) > timeoutNanos;
     boolean late =
         nowNanos - ownSlowNanos > AcceptanceLags.WINDOW_SAMPLE_COUNT * Scheduler.TICK_NANOS
             && nowNanos >= nextLateComplaintNanos
