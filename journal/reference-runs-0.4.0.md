@@ -24,4 +24,6 @@ The replicas used 4,060 s of CPU time, set-up included, and at most 551 MiB.
 
 The simulator underestimates a failover by 150 to 225 ms. The two fault runs also had a median second of 410 ms against 371, so about 40 ms of that is their younger processes or slower hosts.
 
+That commit had a timer for the coordinator's silence which [was then removed](fast-failover.md). In the simulator it had saved 20 to 60 ms of a lost coordinator.
+
 **A mistake.** The hosts' records include ledgers of 650 MB, which crossed the lossy links at under 1 MB/s. Remove the links' conditions before collecting them.

@@ -13,3 +13,8 @@ The pause causes neither a complaint about the coordinator nor the installation 
 **What can still wait for the disk.** A replay and the installation of a snapshot; a single cut of over 130,000 entries; the buffered append of a configuration proof; and reading a payload from the log, once 48 MiB of batches are unexecuted.
 
 **Tests.** `WriteBacklogTest`, `StoreBacklogTest` and `StaggeredStartTest.startsIfTheLedgerPassesItsShareBetweenTwoCalls`.
+
+## Open
+
+An independent, model-run test blocked only the leader's segment writes, at 6,000 transfers/s. About 25 s later, receipts stalled for 2.4 and 2.5 s in two runs. Before this change they stalled for 1.3 s, in one run.
+The promise for a leader's hung disk is 380 ms. Probably the leader keeps its role while its execution is paused; that was not traced.

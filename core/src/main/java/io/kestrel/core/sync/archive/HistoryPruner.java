@@ -134,7 +134,11 @@ final class HistoryPruner {
         List.of(new ArchiveObject.Segment(range, segment.start() >>> context.getSegmentLevel())),
         () ->
             runDeletion(
-                () -> entries.deleteFilesBelow(segment.end()), "archived_entries_dropped", next));
+                () -> entries.deleteFilesBelow(segment.end()),
+                () -> {
+                  context.environment().diagnostics().countEvent("archived_entries_dropped");
+                  next.run();
+                }));
   }
 
   /** Deletes the blocks of {@code finalRun}, and the smaller runs that it covers. */
@@ -153,7 +157,13 @@ final class HistoryPruner {
           archive,
           range,
           ArchiveObject.listRunObjects(new RunObjects(range, manifest)),
-          () -> runDeletion(deletion, "archived_run_dropped", next));
+          () ->
+              runDeletion(
+                  deletion,
+                  () -> {
+                    context.environment().diagnostics().countEvent("archived_run_dropped");
+                    next.run();
+                  }));
     }
   }
 
@@ -184,7 +194,7 @@ final class HistoryPruner {
             });
   }
 
-  private void runDeletion(Runnable deletion, String eventName, Runnable next) {
+  private void runDeletion(Runnable deletion, Runnable onDeleted) {
     context
         .environment()
         .workers()
@@ -196,8 +206,7 @@ final class HistoryPruner {
             },
             _ -> {
               isDeleting = false;
-              context.environment().diagnostics().countEvent(eventName);
-              next.run();
+              onDeleted.run();
             });
   }
 
