@@ -59,7 +59,7 @@ The test of the longer linger found that a bank stayed among the blocked ones af
 | `83c5af03` | another machine, with a second network on its other cores | 3% | 1,771 / infinite |
 | `70177abe` | about 140 | none, but some in the warm-up | 1,425 / 4,428 |
 
-An [earlier run](pacing.md#all-changes-together-on-12-cores) of nearly the same baseline had a p99 of 984 ms. So the speed of these 12 cores varies more than the builds do, probably with the work on the other cores. Alternating runs on a quiet machine are missing.
+An [earlier run](pacing.md#all-changes-together-on-12-cores) of nearly the same baseline had a p99 of 984 ms. So the speed of these 12 cores varies more than the builds do, probably with the work on the other cores. [Alternating runs](../docs/performance.md#one-machine) of a later commit on a quiet machine halved the median of 0.3.0, but not its p99. Singapore was the worst region in all three; that was not traced.
 
 At 1,000 transfers/s, 38 replicas of `70177abe` made about 12 rounds a second on those cores. The replica, datagram and log threads took 146 ms/s per replica, or **12 ms per round with all periodic work**.
 The goal of 2.5 ms is for the round alone, which this run does not separate. Nothing above can have halved it.

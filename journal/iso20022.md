@@ -76,3 +76,7 @@ Seconds per message, with four replicas, two gateways and the command on two cor
 Before a pacs.002 stopped reading the reservation's state first, its column had 0.23, 2.79, 4.0 and 18.8.
 The worst gap was the pacs.004, with three reads in sequence. An original's first return now skips one: 2,000 returns fell from 3.82 to 2.18 s, and one from 0.25 to 0.19 s, in one pair of runs.
 `feed --camt054` took 7.4 s for 144,115 entries with 71,759 credits, and `feed --json` 6.9 s.
+
+## The benchmark, repeated
+
+A second run of `bin/bench-iso20022`, on `1733b7a8` and 12 cores of an idle machine, settled 5,000 a second in all three modes. The p99 was 56 ms for the SDK alone, 57 for pacs.008, and 48 with SoftHSM. So the noise exceeds what the gateway adds.
