@@ -184,6 +184,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 
 ## Bugs of release 0.2.0
 
+- [The TypeScript client resent requests to a slow cluster](bugs/typescript-ignores-extra-delay.md)
 - [A TypeScript call with a cancelled and a saved ID waited for its timeout](bugs/partly-cancelled-call-waits.md)
 - [A backup can fail a replica's start](bugs/backup-check-fails-start.md)
 - [A backup lacked every configuration proof after a torn one](bugs/backup-omits-proofs.md)

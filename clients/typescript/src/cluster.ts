@@ -20,6 +20,8 @@ import type { Receipt } from "./submission.js";
 import { MAX_KEY_COUNT, type BankKey } from "./transfer.js";
 
 const NONCE_BYTES = 32;
+/** Leaves time for further attempts within a call's default timeout. */
+const MAX_EXTRA_DELAY_MILLIS = 2_000;
 
 interface Endpoint {
   apiAddress: string;
@@ -116,6 +118,13 @@ export class Cluster {
   getChainTimeMillis(): bigint {
     const times = this.listClaims().map(({ chainTimeMillis }) => chainTimeMillis);
     return times.sort((a, b) => Number(b - a))[getFaultTolerance(this.configuration)] ?? 0n;
+  }
+
+  /** Returns the (f + 1)-th highest extra delay, which at least one correct voter reports. */
+  getExtraDelayMillis(): number {
+    const delays = this.listClaims().map(({ extraDelayMillis }) => extraDelayMillis);
+    const delayMillis = delays.sort((a, b) => b - a)[getFaultTolerance(this.configuration)] ?? 0;
+    return Math.min(delayMillis, MAX_EXTRA_DELAY_MILLIS);
   }
 
   /** Learns newer configurations, and throws unless a quorum of the newest confirms it. */

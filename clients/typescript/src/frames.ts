@@ -31,6 +31,7 @@ export interface ReplicaState {
   writeRefusal: Failure | null;
   chainTimeMillis: string;
   pushIntervalMillis: number;
+  extraDelayMillis: number;
 }
 
 export interface ProvenEntries {

@@ -107,11 +107,16 @@ export class Sender {
     );
   }
 
+  /** In a cluster that is short of CPU, an early resend only adds load. */
+  private getAttemptTimeoutMillis(): number {
+    return ATTEMPT_TIMEOUT_MILLIS + 2 * this.cluster.getExtraDelayMillis();
+  }
+
   /** Returns once the next request has left, without waiting for its receipts. */
   private async startRequest(voterIndex: number): Promise<void> {
     if (!this.isConfirmed || !this.cluster.hasConnectedQuorum() || this.needsMigration()) {
       await this.cluster.confirmConfiguration(
-        createTimeout(ATTEMPT_TIMEOUT_MILLIS - MIN_RETRY_DELAY_MILLIS),
+        createTimeout(this.getAttemptTimeoutMillis() - MIN_RETRY_DELAY_MILLIS),
       );
       this.isConfirmed = true;
     }
@@ -204,7 +209,7 @@ export class Sender {
     request: Buffer,
     ids: string[],
   ): Promise<void> {
-    const signal = createTimeout(ATTEMPT_TIMEOUT_MILLIS);
+    const signal = createTimeout(this.getAttemptTimeoutMillis());
     const unansweredIds = new Set(ids);
     this.openRequestCount++;
     try {

@@ -24,6 +24,8 @@ const ANSWER_OVERHEAD_BYTES = 512;
 /** What one replica says about the bank's writes. */
 export interface WriteClaim {
   chainTimeMillis: bigint;
+  /** What a shortage of CPU and slow disks add to a receipt. */
+  extraDelayMillis: number;
   refusal: Failure | null;
   isBankMigrated: boolean;
   hasBankStartedMigrated: boolean;
@@ -41,7 +43,8 @@ export class Session {
   private readonly unreadBytes = new Map<string, number>();
   private lastCallId = 0;
   private state: ReplicaState | undefined;
-  private authentication: ({ call: ClientFrame } & Omit<WriteClaim, "chainTimeMillis">) | undefined;
+  private authentication:
+    ({ call: ClientFrame } & Omit<WriteClaim, "chainTimeMillis" | "extraDelayMillis">) | undefined;
   private silenceTimer: NodeJS.Timeout | undefined;
   private endReason: Error | undefined;
 
@@ -70,6 +73,7 @@ export class Session {
     return this.isOpen() && this.authentication && this.state
       ? {
           chainTimeMillis: BigInt(this.state.chainTimeMillis),
+          extraDelayMillis: this.state.extraDelayMillis,
           refusal: this.authentication.refusal ?? this.state.writeRefusal,
           isBankMigrated: this.authentication.isBankMigrated,
           hasBankStartedMigrated: this.authentication.hasBankStartedMigrated,

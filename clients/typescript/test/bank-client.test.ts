@@ -1,11 +1,13 @@
 import assert from "node:assert/strict";
-import { randomBytes } from "node:crypto";
+import { generateKeyPairSync, randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { open, type FileHandle } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, beforeEach, test, type TestContext } from "node:test";
+import { Cluster } from "../src/cluster.js";
+import { SigningContext } from "../src/crypto.js";
 import type { Outcome, Transfer } from "../src/index.js";
 import { createItem } from "../src/transfer.js";
 import { ScriptedRegion } from "./scripted-region.js";
@@ -219,4 +221,32 @@ test("rejects an invalid transfer in its own call alone", async (context) => {
 
   await assertStatuses(valid, "saved");
   await assertStatuses(client.submitTransfers([]));
+});
+
+test("extends the timeout of a request by twice the extra delay, up to a limit", async (context) => {
+  const region = new ScriptedRegion(context);
+  const client = region.openClient();
+  const { mock } = context.mock.method(AbortSignal, "timeout");
+  const timeoutsMillis = [];
+  for (const extraDelayMillis of [0, 1_500, 60_000]) {
+    region.extraDelayMillis = extraDelayMillis;
+    await assertStatuses(client.submitTransfers([createTransfer()]), "saved");
+    timeoutsMillis.push(mock.calls.at(-1)!.arguments[0]);
+  }
+
+  assert.deepEqual(timeoutsMillis, [3_000, 6_000, 7_000]);
+});
+
+test("takes the (f + 1)-th highest extra delay", (context) => {
+  const configuration = new ScriptedRegion(context).openClient().getConfiguration();
+  const key = { bankId: 1, keyId: 0, ...generateKeyPairSync("ed25519") };
+  const cluster = new Cluster(new SigningContext(Buffer.alloc(32)), key, [], {
+    ...configuration,
+    voters: Array.from({ length: 4 }, () => configuration.voters[0]!),
+  });
+  const [claim] = cluster.listClaims();
+  cluster.listClaims = () =>
+    [0, 1_900, 300, 40].map((extraDelayMillis) => ({ ...claim!, extraDelayMillis }));
+
+  assert.equal(cluster.getExtraDelayMillis(), 300);
 });

@@ -26,6 +26,7 @@ export class ScriptedRegion extends EventEmitter {
   isBankMigrated = true;
   hasBankStartedMigrated = true;
   lookupCount = 0;
+  extraDelayMillis = 0;
   refusal: Failure | null = null;
   /** Whether it leaves requests and look-ups unanswered. */
   isSilent = false;
@@ -39,6 +40,7 @@ export class ScriptedRegion extends EventEmitter {
       {
         session: this,
         chainTimeMillis: 1n,
+        extraDelayMillis: this.extraDelayMillis,
         refusal: this.refusal,
         isBankMigrated: this.isBankMigrated,
         hasBankStartedMigrated: this.hasBankStartedMigrated,
