@@ -11,5 +11,6 @@
 **Rejected.** Skipping the check for every claim. If the target is absent, failed or cancelled, the caller would conclude that nothing was paid, although 0.1.0 may have paid the `TxId` under a third UETR.
 
 **Open.** In that case the outcome can be unknown instead of refused, because the claim's key counts as sent. Its detail has `ID_AMBIGUOUS` and the next step; a plain retry gets the same outcome.
+A refusal would have to except that key in four checks of each client, and still count the claim's target. We left it, since unknown is never wrong. `claimThatThisClientSentDoesNotPreventARefusal` is expected to fail.
 
 **Tests.** `claimOfAPaidUetrIsAConflictWithoutAConfirmation` and `claimOfAnUnpaidUetrNeedsAConfirmation` in `BankMigrationTest`, and `payment-identity.test.ts`.

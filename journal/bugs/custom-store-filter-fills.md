@@ -11,4 +11,4 @@
 **Cost.** No ID may be forgotten, and such a store rewrites the whole state before each request: by calculation 416 KiB after 100,000 transfers. The growth therefore ends at about 4 MiB and 1.9 million IDs, after which the last segment fills.
 A store avoids the filter by overriding `getSentIds`. A filter that 0.3.0 has filled keeps its false positives.
 
-**Tests.** `StateStoreTest.customStoreRefusesNewIdsAfterManyTransfers` and `SentIdFilterTest`.
+**Tests.** `StateStoreTest.customStoreRefusesNewIdsAfterManyTransfers` and `SentIdFilterTest`, whose case of 4 million keys is expected to fail.

@@ -48,7 +48,7 @@ final class AccessToken {
 
   /**
    * The file appears with its content, and of several gateways that start together one creates it.
-   * A JVM may hold only one lock on a file, so its threads take turns.
+   * A JVM may hold only one lock on a file, so its threads are serialized.
    */
   private static synchronized void createFile(Path file) throws IOException {
     byte[] bytes = new byte[GENERATED_BYTES];

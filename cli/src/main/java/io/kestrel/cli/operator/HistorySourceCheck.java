@@ -71,10 +71,7 @@ final class HistorySourceCheck {
     }
   }
 
-  /**
-   * The voters' status tells, because every release has it. Nothing is wiped yet, so no flush is
-   * needed.
-   */
+  /** Reads the voters' status. A retirement erases no disk, so they need not flush. */
   private static void checkRetirement(
       OperatorSession session, int clusterId, OperatorOptions options) throws InterruptedException {
     Membership membership = session.getAdministrator().getMembership();

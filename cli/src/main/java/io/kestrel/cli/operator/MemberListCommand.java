@@ -82,8 +82,8 @@ final class MemberListCommand implements Callable<Integer> {
   }
 
   /**
-   * The ledger still lists a voter as complete after a jump or damage, so its own report counts
-   * too.
+   * The ledger still lists a voter as complete after a snapshot install or damage, so its own
+   * report counts too.
    */
   private static MemberRow createMemberRow(MemberStatus status, Set<String> backfillingNames) {
     Member member = MembershipViews.decodeMember(status);

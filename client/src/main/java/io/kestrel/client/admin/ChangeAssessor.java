@@ -215,8 +215,7 @@ public final class ChangeAssessor {
                   .formatted(name, cluster.getClusterId(), syncedCount, cluster.getMembersCount())
               + (syncedCount < cluster.getMembersCount()
                   ? " Each needs that cluster_id in its replica.toml."
-                  : " Each must now reach the peer and API addresses of the others. In a mixed"
-                      + " region, at most f may run 0.2.0."));
+                  : " Each must now reach the peer and API addresses of the others."));
     }
     if (cluster.getState() == ClusterMembership.State.STATE_RETIRED) {
       return new ChangeProgress(

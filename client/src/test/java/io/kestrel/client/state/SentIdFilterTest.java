@@ -7,6 +7,7 @@ import io.kestrel.protocol.codec.ByteWriter;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SentIdFilterTest {
   @Test
@@ -23,6 +24,20 @@ class SentIdFilterTest {
     assertThat(Arrays.stream(keys).filter(key -> decoded.findExpiryMillis(key) != 7).count())
         .isZero();
     assertThat(random.longs(100_000).filter(key -> decoded.findExpiryMillis(key) > 0).count())
+        .isLessThan(200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "The filter stops growing at 4 MiB, because a custom store saves it for each request.",
+      withExceptions = AssertionError.class)
+  void keepsFourMillionKeysWithFewFalsePositives() {
+    Random random = new Random(1);
+
+    SentIdFilter filter = SentIdFilter.EMPTY.withKeys(random.longs(4_000_000).toArray(), 7);
+
+    assertThat(random.longs(100_000).filter(key -> filter.findExpiryMillis(key) > 0).count())
         .isLessThan(200);
   }
 

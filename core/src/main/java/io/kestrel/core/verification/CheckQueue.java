@@ -9,10 +9,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The requests that wait for a worker. Each bank of each source takes turns, so a flood delays only
- * itself. Votes wait for the leader's requests, so those take all but one turn in {@link
- * #TURN_CYCLE_LENGTH}; with every turn, a lying leader could keep the requests that it censors
- * unchecked.
+ * The requests that wait for a worker. The banks of all sources are served round-robin, so a flood
+ * delays only itself. Votes wait for the leader's requests, so those take all but one turn in
+ * {@link #TURN_CYCLE_LENGTH}; with every turn, a lying leader could keep the requests that it
+ * censors unchecked.
  */
 final class CheckQueue<T extends RequestCheck> {
   private static final int TURN_CYCLE_LENGTH = 16;

@@ -96,7 +96,8 @@ public record Configuration(int clusterId, long epoch, List<Voter> voters, int f
   }
 
   /**
-   * Returns the leader of {@code view}. The voters that can lead take turns, or all if none can.
+   * Returns the leader of {@code view}. It rotates over the voters that can lead, or over all if
+   * none can.
    */
   public int getLeaderIndex(long view) {
     int eligibleCount = 0;

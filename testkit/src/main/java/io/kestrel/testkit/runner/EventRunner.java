@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fires a workload's events, each on a thread of its own that blocks until the event is over.
- * Changes of one region's voters take turns, and so do changes of the set of regions.
+ * Changes of one region's voters are serialized, and so are changes of the set of regions.
  */
 final class EventRunner {
   private static final String TOPOLOGY_QUEUE = "";

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class BankMigrationTest extends PaymentScenario {
   private static final UUID LETTER_UUID = UUID.fromString("a0000000-0000-4000-8000-00000000000b");
@@ -118,6 +119,18 @@ final class BankMigrationTest extends PaymentScenario {
     assertRefused(
         await(openOtherClient().cancelTransfer(createPayment(OTHER_UETR, TX_ID))),
         ErrorCode.ID_AMBIGUOUS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The claim's key counts as sent, although its entry is known and moved no money.",
+      withExceptions = AssertionError.class)
+  void claimThatThisClientSentDoesNotPreventARefusal() throws IOException {
+    recordClaim(TX_ID, "alias/" + LETTER_UUID);
+    migrateBank();
+    writeResendIndex(0, 10);
+
+    assertRefused(cancelKeys(OTHER_UETR, TX_ID), ErrorCode.ID_AMBIGUOUS);
   }
 
   @Test

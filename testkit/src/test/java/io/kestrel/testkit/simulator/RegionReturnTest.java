@@ -122,7 +122,7 @@ class RegionReturnTest extends MembershipScenario {
   }
 
   @Test
-  void regionJumpsToASnapshotOfItsReturnAlthoughTheLogIsRetained() {
+  void regionInstallsASnapshotOfItsReturnAlthoughTheLogIsRetained() {
     startLoadedNetwork(1, 4, 4, 4);
     Cancellable fault = isolateRegion();
     submitTransfers(Duration.ofSeconds(15));

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the reads that a connection has at the replicas. Their answers share the connection's
  * thread with receipts and states, which so wait for at most one window of verification however
- * many reads the application starts. Principals take turns. Runs on the connection's thread.
+ * many reads the application starts. Principals are served round-robin. Runs on the connection's
+ * thread.
  */
 public final class ReadWindow {
   static final int MAX_OPEN_COUNT = 512;

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Advances each cluster's trusted configuration by proofs. Any replica may serve them. One fetch
- * per cluster is active, the sources take turns, and a source is not asked again until it answers,
- * so one that stalls costs a single timeout.
+ * per cluster is active, the sources are used round-robin, and a source is not asked again until it
+ * answers, so one that stalls costs a single timeout.
  */
 final class ConfigurationFollower {
   private static final long FETCH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);

@@ -127,7 +127,7 @@ public final class ReplicaSelector {
   /**
    * Replaces the preferred voters that drain or have disconnected, also while nothing is sent. A
    * voter that has restarted is slow for a while: all its clients are connecting, and its code is
-   * cold.
+   * not compiled yet.
    */
   void replaceUnavailableVoters() {
     replacePreferredVoters(

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the network after every cluster that the client knows has been retired. The seeds that
- * claim a later network epoch take turns at a {@link SuccessorProof}.
+ * claim a later network epoch are asked round-robin for a {@link SuccessorProof}.
  */
 final class SuccessorSearch {
   private static final int RETRY_TICK_COUNT = 5;

@@ -287,7 +287,7 @@ public final class RequestTracker {
     resolver.resolveRequests(unexpired);
   }
 
-  /** Only a jump of chain time expires such a request, which is no reason to refuse it. */
+  /** Only a step of chain time expires such a request, which is no reason to refuse it. */
   private boolean isRecent(SentRequest request, long nowNanos) {
     return nowNanos - request.getSignedNanos() < TimeUnit.MILLISECONDS.toNanos(lifetimeMillis) / 2;
   }

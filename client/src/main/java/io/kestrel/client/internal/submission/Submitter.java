@@ -71,7 +71,7 @@ public final class Submitter {
   /** Banks with transfers that can be neither sent nor refused yet. */
   private final Set<BankQueue> blockedBanks = new LinkedHashSet<>();
 
-  /** Banks that wait for the {@link RequestWindow}. They take turns, one request each. */
+  /** Banks that wait for the {@link RequestWindow}. They send one request each, round-robin. */
   private final Set<BankQueue> readyBanks = new LinkedHashSet<>();
 
   /** Banks that wait for their own {@link BankWindow}. */
