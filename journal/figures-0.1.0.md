@@ -90,3 +90,82 @@ On one machine, with `kestrel bench`:
 
 At peak a replica is resident with about 410 MiB, and at most 430 MiB, joiners included. The heap may grow to 592 MiB, and about 170 MiB lie outside it.
 [Sizing](../docs/sizing.md#idle-cost) has the cost of an idle replica, and the memory in an hour at peak rate.
+
+## The SDK
+
+They are from a shared 32-core AMD EPYC virtual machine, with TLS and all verification on. The table
+shows the CPU of one connection's thread under `kestrel bench`, against one region of 4 replicas on tmpfs.
+
+| load | transfers per signature | cores |
+| --- | --- | --- |
+| 15,000 transfers/s, 187 banks | 2.9 | 0.37 |
+| 15,000 transfers/s, 187 banks | 1 | 0.63 |
+| 200,000 transfers/s, 40 banks | 73 | 0.51 |
+
+One connection therefore carries about 20,000 requests a second. Open several for more.
+
+## The gateway
+
+`GatewayBenchmark`, in the `cli` module's tests, sends open-loop load after a warm-up, and checks every
+outcome. The network is the default sandbox: 12 replicas on a real disk, with no added delay between
+regions. All shared 16 cores of an AMD EPYC, at commit `eaca305`, before release 0.1.0. The runs were not repeated.
+The gateway puts concurrent transfers under one signature.
+
+| transfers per call | settled | failed calls | p50 | p99 |
+| --- | --- | --- | --- | --- |
+| 1, two runs | 10,000/s | 0 | 27–29 ms | 49–50 ms |
+| 100 | 10,000/s | 0 | 22 ms | 34 ms |
+
+A call holds its connection until the outcome, so 10,000 single transfers a second at 300 ms need 3,000.
+
+A busy bank's feed is read forward, so its first page does not wait for the backlog. In the SDK, with 345,000 entries behind and
+5,000 new ones a second, the first page took under 0.1 s and catching up 6.5 to 8.3 s ([measurement](feed-catch-up.md)).
+
+## The audit
+
+| transfers per signature | entries | entries/s in three runs |
+| --- | --- | --- |
+| 100 | 5,000,001 | 1,980,000; 2,500,000; 2,350,000 |
+| 1 | 500,001 | 380,000; 400,000; 460,000 |
+
+Measured on a data directory in the page cache, with one bank and 100 accounts, on 32 shared AMD EPYC cores:
+
+```bash
+mvn -pl cli -am test -Dtest=AuditBenchmark -Dsurefire.failIfNoSpecifiedTests=false
+```
+
+The whole `kestrel audit` command, JVM start included, on 16 cores at commit `eaca305`. A live audit shared them with a sandbox of 12 replicas.
+
+| source | entries | transfers per signature | time | entries/s |
+| --- | --- | --- | --- | --- |
+| live network | 3,014 | up to 1,024 | 1.4 s | |
+| live network | 3,314,870 | 410 | 7.2 s | 460,000 |
+| data directory in the page cache, three runs | 3,314,870 | 410 | 3.1–3.6 s | 920,000–1,080,000 |
+
+## Storage
+
+They are from
+commit `e3a6c35` and Temurin 25, on 32 virtual CPUs of an AMD EPYC that other builds were using (load
+average 14 to 68). The disk is ext4 on a virtual disk with a write-back cache. Reads come from the
+page cache. Entries are 150 bytes. Ranges span three runs; the tmpfs column is one run.
+
+| | 1 million entries, disk | 30 million entries, tmpfs |
+| --- | --- | --- |
+| log append and sync of 4 KiB, p50 | 0.26-0.29 ms | |
+| the same, p99 | 0.50-0.76 ms | |
+| append, CPU per entry with hashing and JIT compilation | 1.5-2.0 µs | 0.8 µs |
+| opening the directory in a running JVM | 23-29 ms | 45 ms |
+| reading, proving and verifying a random entry, p50 | 0.24-0.27 ms | 0.40 ms |
+| the same, p99 | 0.9-1.1 ms | 2.5 ms |
+| storing backfilled entries, one thread | 177-180 MB/s | 216 MB/s |
+| stored bytes per entry | 153.2 | |
+
+## Starting from a pin
+
+| 175,000 epochs of 13 voters, a year's changes in one cluster | proofs fetched | from the process's start until it has proved the last |
+| --- | --- | --- |
+| from the genesis | 413 MB | 31.8, 29.5, 29.1 s |
+| from a pin that is 480 epochs old | 1.1 MB | 1.0, 0.9, 1.0 s |
+
+That is `EpochHistoryBenchmark` with real processes on 8 virtual EPYC cores, on a build that led to release 0.1.0 (`4599947`, patched). It was not repeated. The epochs are generated, so it ends before the
+snapshot and the promotion, which take about 2 s more.
