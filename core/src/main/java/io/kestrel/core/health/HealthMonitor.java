@@ -66,6 +66,7 @@ public final class HealthMonitor {
 
   private final SampleWindow window;
   private final ReplicaLog log;
+  private final StoreStalls stores;
   private final ChainStore chains;
   private final Ledger ledger;
   private final PeerDirectory directory;
@@ -90,6 +91,7 @@ public final class HealthMonitor {
   public HealthMonitor(
       SampleWindow window,
       ReplicaLog log,
+      StoreStalls stores,
       ChainStore chains,
       Ledger ledger,
       PeerDirectory directory,
@@ -99,6 +101,7 @@ public final class HealthMonitor {
     this.pressureListener = pressureListener;
     this.window = window;
     this.log = log;
+    this.stores = stores;
     this.chains = chains;
     this.ledger = ledger;
     this.directory = directory;
@@ -172,8 +175,10 @@ public final class HealthMonitor {
     long pauseNanos =
         sampleCount < SampleWindow.SAMPLE_COUNT || chains.isOwnRegionReturning() ? 0 : lagNanos;
     sample.totalLagNanos += pauseNanos;
-    // The diagnosis needs a second pause, which the roles should not wait for.
-    if (pauseNanos >= directory.scaleInterval(PAUSED_SAMPLE_LAG_NANOS)) {
+    stores.onTick();
+    // Both delay receipts already, so the roles should not wait for the diagnosis.
+    if (pauseNanos >= directory.scaleInterval(PAUSED_SAMPLE_LAG_NANOS)
+        || stores.isExecutionBlocked()) {
       boolean isReported = impairment.isImpaired();
       impairment.recordSymptom(Scheduler.TICK_NANOS + 2 * directory.getEventLoopLagNanos());
       if (!isReported) {
@@ -316,7 +321,8 @@ public final class HealthMonitor {
   }
 
   private boolean isMajorityImpaired() {
-    return (medianPressurePercent >= SATURATED_PRESSURE_PERCENT && syncStallNanos < HUNG_SYNC_NANOS)
+    boolean isBlockedByDisk = syncStallNanos >= HUNG_SYNC_NANOS || stores.isExecutionBlocked();
+    return (medianPressurePercent >= SATURATED_PRESSURE_PERCENT && !isBlockedByDisk)
         || isSharedByMajority(peer -> peer.isImpaired(getNowNanos()));
   }
 
@@ -345,7 +351,7 @@ public final class HealthMonitor {
             .count()
         >= MIN_PAUSED_SAMPLE_COUNT) {
       cause = Cause.PAUSES;
-    } else if (syncMicros >= SLOW_SYNC_MICROS) {
+    } else if (syncMicros >= SLOW_SYNC_MICROS || stores.getWriteStallNanos() >= HUNG_SYNC_NANOS) {
       cause = Cause.SLOW_DISK;
     } else if (lossPerMillion > MAX_LOSS_PER_MILLION) {
       cause = Cause.PACKET_LOSS;

@@ -13,6 +13,7 @@ import io.kestrel.core.exchange.BatchExchange;
 import io.kestrel.core.health.HealthMonitor;
 import io.kestrel.core.health.HostProbe;
 import io.kestrel.core.health.SampleWindow;
+import io.kestrel.core.health.StoreStalls;
 import io.kestrel.core.membership.MembershipAgent;
 import io.kestrel.core.membership.ReadinessProver;
 import io.kestrel.core.merge.ExecutionListener;
@@ -167,6 +168,7 @@ public final class Replica {
         new HealthMonitor(
             samples,
             state.log,
+            new StoreStalls(storage),
             state.chains,
             state.ledger,
             state.directory,

@@ -15,6 +15,8 @@ import java.util.function.Consumer;
  * when it is far behind.
  */
 public interface EntryStore extends EntrySink, MerkleNodeSource {
+  long NO_PENDING_WRITE = -1;
+
   /**
    * Continues the ledger at the size of {@code frontier}. Stored entries above it are hidden until
    * they are appended again; a file that then differs counts as damaged. Entries below it that are
@@ -41,6 +43,11 @@ public interface EntryStore extends EntrySink, MerkleNodeSource {
 
   /** Calls {@code onDurable} on the replica thread once all earlier entries are on disk. */
   void flush(Runnable onDurable);
+
+  /** Returns the first position of the write that is due or running, or {@link #NO_PENDING_WRITE}. */
+  default long getPendingWritePosition() {
+    return NO_PENDING_WRITE;
+  }
 
   /** Returns whether so many entries are unwritten that further appends may wait for the disk. */
   default boolean hasWriteBacklog() {

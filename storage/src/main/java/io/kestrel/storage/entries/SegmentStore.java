@@ -145,6 +145,13 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
   }
 
   @Override
+  public long getPendingWritePosition() {
+    return recentEntries.getUnwrittenBytes() >= writeThresholdBytes
+        ? recentEntries.getWrittenSize()
+        : NO_PENDING_WRITE;
+  }
+
+  @Override
   public boolean hasWriteBacklog() {
     return recentEntries.getUnwrittenBytes() >= BACKLOG_BYTES;
   }

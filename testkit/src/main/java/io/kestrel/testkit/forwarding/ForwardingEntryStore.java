@@ -65,6 +65,11 @@ public abstract class ForwardingEntryStore implements EntryStore {
   }
 
   @Override
+  public long getPendingWritePosition() {
+    return delegate.getPendingWritePosition();
+  }
+
+  @Override
   public boolean hasWriteBacklog() {
     return delegate.hasWriteBacklog();
   }

@@ -2,6 +2,7 @@ package io.kestrel.testkit.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.IdStore;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.crypto.Ed25519;
@@ -53,6 +54,23 @@ class StoreBacklogTest {
   void entryStoreHasRoomForACutAfterReportingABacklog() {
     appendBeyondBacklog(
         () -> storage.entries().append(MEBIBYTE, 0, 100), storage::hasWriteBacklog, 100_000);
+  }
+
+  @Test
+  void entryStoreReportsItsPendingWriteLongBeforeABacklog() {
+    EntryStore entries = storage.entries();
+    while (entries.getPendingWritePosition() == EntryStore.NO_PENDING_WRITE) {
+      entries.append(MEBIBYTE, 0, 100);
+    }
+    assertThat(entries.getPendingWritePosition()).isZero();
+    assertThat(entries.getSize()).isLessThan(100_000);
+
+    disk.cancelFailure();
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+
+    assertThat(entries.getPendingWritePosition()).isEqualTo(EntryStore.NO_PENDING_WRITE);
   }
 
   @Test

@@ -12,7 +12,10 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
+import io.kestrel.core.health.Cause;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,6 +27,7 @@ class WriteBacklogTest {
 
   private final Simulation simulation = new Simulation(SimulationSettings.create(1, 4, 4));
   private boolean hasBacklog;
+  private long pendingWritePosition = EntryStore.NO_PENDING_WRITE;
   private int appendCount;
 
   @ParameterizedTest
@@ -42,6 +46,34 @@ class WriteBacklogTest {
     assertThat(simulation.getLog().getCounts()).doesNotContainKeys("term_changed", "view_changed");
   }
 
+  /** The buffer of unwritten entries lasts longer than the detection. */
+  @Test
+  void leaderWhoseEntryWritesHangDrainsBeforeItsExecutionPauses() {
+    SimulatedReplica leader = startTrafficWithBackloggedLeader(EntryStore.class);
+
+    pendingWritePosition = 0;
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(simulation.findLeader(0)).isNotEqualTo(leader);
+    hasBacklog = true;
+
+    assertThat(measureMaxLatency()).isLessThan(Duration.ofMillis(380));
+    assertThat(leader.getReplica().getStatus().health().diagnosis().cause()).isEqualTo(Cause.SLOW_DISK);
+    endBacklog();
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {EntryStore.class, IdStore.class})
+  void leaderWhoseExecutionPausesAloneDrains(Class<?> backloggedType) {
+    SimulatedReplica leader = startTrafficWithBackloggedLeader(backloggedType);
+
+    hasBacklog = true;
+    simulation.runFor(Duration.ofMillis(600));
+
+    assertThat(simulation.findLeader(0)).isNotEqualTo(leader);
+    assertThat(measureMaxLatency()).isLessThan(Duration.ofMillis(380));
+    endBacklog();
+  }
+
   @Test
   void followerStoresNoBatchDuringALogBacklogAndThenCatchesUp() {
     startTraffic(List.of(simulation.getReplicas().getLast()), WriteAheadLog.class);
@@ -53,6 +85,20 @@ class WriteBacklogTest {
 
     assertThat(appendCount).isZero();
     endBacklog();
+  }
+
+  private SimulatedReplica startTrafficWithBackloggedLeader(Class<?> backloggedType) {
+    SimulatedReplica leader = simulation.getReplicas().getFirst();
+    startTraffic(List.of(leader), backloggedType);
+    assertThat(simulation.findLeader(0)).isEqualTo(leader);
+    return leader;
+  }
+
+  private Duration measureMaxLatency() {
+    return Stream.generate(() -> simulation.getBanks().awaitReceipts(List.of(0, 1), TIMEOUT))
+        .limit(10)
+        .max(Comparator.naturalOrder())
+        .orElseThrow();
   }
 
   private long getChainHeight() {
@@ -103,6 +149,9 @@ class WriteBacklogTest {
         (_, method, arguments) -> {
           if (method.getName().equals("hasWriteBacklog")) {
             return hasBacklog;
+          }
+          if (method.getName().equals("getPendingWritePosition")) {
+            return pendingWritePosition;
           }
           if (method.getName().startsWith("append")
               && !(arguments[0] instanceof LogRecord.VoteState)) {
