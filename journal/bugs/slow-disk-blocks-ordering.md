@@ -14,7 +14,13 @@ The pause causes neither a complaint about the coordinator nor the installation 
 
 **Tests.** `WriteBacklogTest`, `StoreBacklogTest` and `StaggeredStartTest.startsIfTheLedgerPassesItsShareBetweenTwoCalls`.
 
-## Open
+## A leader whose execution pauses alone
 
-An independent, model-run test blocked only the leader's segment writes, at 6,000 transfers/s. About 25 s later, receipts stalled for 2.4 and 2.5 s in two runs. Before this change they stalled for 1.3 s, in one run.
-The promise for a leader's hung disk is 380 ms. Probably the leader keeps its role while its execution is paused; that was not traced.
+An independent, model-run test blocked only the leader's segment writes, at 6,000 transfers/s. About 25 s later, receipts stalled for 2.4 and 2.5 s in two runs. Before the pause existed they stalled for 1.3 s, in one run.
+
+**Cause.** The health monitor watched only the log's syncs. The paused leader kept its role and its clients, and its unexecuted batches closed its back-pressure window.
+
+**Fix.** A write of entries that lasts 2 s is a `slow_disk`, so the voter drains while its buffer still has room. Above about 130,000 transfers/s the buffer fills first, and the ID index has no such signal.
+So a voter also drains once a backlog has blocked its execution for a whole tick. Its clients' open requests then wait for their resend, 750 ms. Neither rule moves a role if most voters share the symptom.
+
+**Tests.** `WriteBacklogTest.leaderWhoseEntryWritesHangDrainsBeforeItsExecutionPauses` and `leaderWhoseExecutionPausesAloneDrains`.

@@ -44,7 +44,9 @@ public interface EntryStore extends EntrySink, MerkleNodeSource {
   /** Calls {@code onDurable} on the replica thread once all earlier entries are on disk. */
   void flush(Runnable onDurable);
 
-  /** Returns the first position of the write that is due or running, or {@link #NO_PENDING_WRITE}. */
+  /**
+   * Returns the first position of the write that is due or running, or {@link #NO_PENDING_WRITE}.
+   */
   default long getPendingWritePosition() {
     return NO_PENDING_WRITE;
   }

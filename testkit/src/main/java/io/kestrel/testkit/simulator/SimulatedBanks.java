@@ -215,17 +215,21 @@ public final class SimulatedBanks {
     entryChecker.recordSigned(transfer);
   }
 
+  /** Returns the operations that admit a bank with one account, whose number is its ID. */
+  List<RegistryOperation> createAdmission(int bankId, int clusterId) {
+    PublicKey key =
+        FastSignatureScheme.INSTANCE.derivePublicKey(simulation.getKeys().getBankKey(bankId));
+    return List.of(
+        new RegistryOperation.AdmitBank(bankId, "bank-" + bankId, clusterId, key),
+        new RegistryOperation.OpenAccounts(bankId, bankId, 1, CURRENCY, CREDIT_LIMIT));
+  }
+
   void admitBanks() {
     List<RegistryOperation> operations = new ArrayList<>();
     int regionCount = simulation.getGenesis().getClusters().size();
     int bankCount = regionCount * BANKS_PER_REGION;
     for (int bankId = 0; bankId < bankCount; bankId++) {
-      PublicKey key =
-          FastSignatureScheme.INSTANCE.derivePublicKey(simulation.getKeys().getBankKey(bankId));
-      operations.add(
-          new RegistryOperation.AdmitBank(
-              bankId, "bank-" + bankId, bankId / BANKS_PER_REGION, key));
-      operations.add(new RegistryOperation.OpenAccounts(bankId, bankId, 1, CURRENCY, CREDIT_LIMIT));
+      operations.addAll(createAdmission(bankId, bankId / BANKS_PER_REGION));
     }
     CompletableFuture<ResultCode> result =
         simulation.getOperator().submit(Scope.NETWORK, operations);

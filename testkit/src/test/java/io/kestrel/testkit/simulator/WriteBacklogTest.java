@@ -3,6 +3,7 @@ package io.kestrel.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.core.chain.LogRecord;
+import io.kestrel.core.health.Cause;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.IdStore;
 import io.kestrel.core.store.ReplicaStorage;
@@ -15,7 +16,6 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
-import io.kestrel.core.health.Cause;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,7 +57,8 @@ class WriteBacklogTest {
     hasBacklog = true;
 
     assertThat(measureMaxLatency()).isLessThan(Duration.ofMillis(380));
-    assertThat(leader.getReplica().getStatus().health().diagnosis().cause()).isEqualTo(Cause.SLOW_DISK);
+    assertThat(leader.getReplica().getStatus().health().diagnosis().cause())
+        .isEqualTo(Cause.SLOW_DISK);
     endBacklog();
   }
 

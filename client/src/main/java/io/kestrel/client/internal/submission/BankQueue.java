@@ -64,6 +64,7 @@ public final class BankQueue {
   /** Whether a transfer has waited too long since the queue was last empty. */
   private boolean isOverloaded;
 
+  private long exemptionStartNanos = Long.MIN_VALUE;
   private boolean isLingering;
   private long lingerStartNanos;
 
@@ -183,6 +184,14 @@ public final class BankQueue {
       taken.add(submissions.remove());
     }
     return taken;
+  }
+
+  void recordRequest(int transferCount, long nowNanos) {
+    exemptionStartNanos = nowNanos + RequestWindow.computeExemptionDelayNanos(transferCount);
+  }
+
+  boolean isExemptFromWindow(long nowNanos) {
+    return nowNanos >= exemptionStartNanos;
   }
 
   /** Starts the linger time, and returns true, unless it is running. */

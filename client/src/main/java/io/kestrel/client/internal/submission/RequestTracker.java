@@ -98,10 +98,15 @@ public final class RequestTracker {
     capacityListener = listener;
   }
 
-  /** The size of other banks' requests does not delay a bank with few transfers. */
-  boolean hasCapacityForSmallRequest(int transferCount) {
-    return RequestWindow.computeWeight(transferCount) == 1
-        && window.hasCapacity(countSendableRequests());
+  /**
+   * Returns whether {@code bank} may send out of turn. The size of other banks' requests does not
+   * delay a bank with few transfers, and their number does not delay one that has sent none lately.
+   */
+  boolean hasCapacityFor(BankQueue bank) {
+    return (RequestWindow.computeWeight(bank.getSize()) == 1
+            && window.hasCapacity(countSendableRequests()))
+        || (bank.isExemptFromWindow(scheduler.getMonotonicNanos())
+            && RequestWindow.hasExemptCapacity(sendableWeight));
   }
 
   boolean hasCapacity() {
@@ -174,6 +179,7 @@ public final class RequestTracker {
         Request.create(
             header, transfers, message -> principal.sign(signing, Domain.REQUEST, message));
     statistics.countRequest(transfers.size());
+    bank.recordRequest(transfers.size(), scheduler.getMonotonicNanos());
     SentRequest pending =
         new SentRequest(
             scheduler, statistics, follower, finishListener, session, request, submissions);

@@ -28,6 +28,15 @@ final class RequestWindow {
    */
   private static final int MIN_WINDOW_WEIGHT = 65_536 / TRANSFERS_PER_WEIGHT;
 
+  /**
+   * Each bank may send one request beyond the window in this time. A longer wait would save few
+   * signatures, and with many banks it would approach a round trip.
+   */
+  private static final long EXEMPTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** The signature is a small part of the cost of a request with this many transfers. */
+  private static final int LARGE_REQUEST_TRANSFER_COUNT = 8 * TRANSFERS_PER_WEIGHT;
+
   private static final int MAX_UNUSED_FACTOR = 2;
   private static final double GROWTH_FACTOR = 1.25;
   private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
@@ -57,6 +66,15 @@ final class RequestWindow {
   boolean hasCapacity(int openRequestCount, int openWeight) {
     return hasCapacity(openWeight)
         || (openRequestCount < MIN_REQUEST_COUNT && openWeight < MIN_WINDOW_WEIGHT);
+  }
+
+  /** Returns how long after a request of {@code transferCount} its bank obeys the window. */
+  static long computeExemptionDelayNanos(int transferCount) {
+    return transferCount < LARGE_REQUEST_TRANSFER_COUNT ? EXEMPTION_INTERVAL_NANOS : 0;
+  }
+
+  static boolean hasExemptCapacity(int openWeight) {
+    return openWeight < MIN_WINDOW_WEIGHT;
   }
 
   void recordOutcome(long latencyNanos, int weight) {

@@ -242,11 +242,15 @@ public final class Submitter {
   private void flushBank(BankQueue bank) {
     readyBanks.add(bank);
     sendReadyBanks();
-    if (tracker.hasCapacityForSmallRequest(bank.getSize()) && readyBanks.remove(bank)) {
-      sendNextRequest(bank);
-    }
+    sendOutOfTurn(bank);
     if (bank.getSize() > 0) {
       sentIds.recordWaiting(bank.listAddedSubmissions());
+    }
+  }
+
+  private void sendOutOfTurn(BankQueue bank) {
+    if (tracker.hasCapacityFor(bank) && readyBanks.remove(bank)) {
+      sendNextRequest(bank);
     }
   }
 
@@ -370,6 +374,7 @@ public final class Submitter {
     follower.expireDeadlines(nowNanos);
     reporter.expireDeadlines(nowNanos);
     sendReadyBanks();
+    List.copyOf(readyBanks).forEach(this::sendOutOfTurn);
   }
 
   /** Refuses new transfers from now on. Runs on any thread. */
