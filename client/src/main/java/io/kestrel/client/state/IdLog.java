@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class IdLog implements IdMap {
   private record FileVersion(long modifiedMillis, long length) {}
 
+  /** The versions of both files, read after append number {@code appendCount}. */
+  private record FileVersions(long appendCount, FileVersion current, FileVersion old) {}
+
   /** The latest file read of one {@link #runLookupBatch} call. */
   private static final class LookupBatch {
     private long appendCount = -1;
@@ -59,7 +62,9 @@ final class IdLog implements IdMap {
   private @Nullable FileVersion oldVersion;
   private boolean areOlderFilesRead;
   private int readGapCount;
-  private long appendCount;
+
+  /** Changes under the monitor. */
+  private volatile long appendCount;
 
   // The first record that this object has synced. Files that lack it have been replaced.
   private long firstKey;
@@ -110,34 +115,66 @@ final class IdLog implements IdMap {
     }
   }
 
+  /**
+   * Holds the monitor neither for the system calls that find the files unchanged, nor while it
+   * searches the archive. An application's thread that is refused in a loop would never release it.
+   */
   @Override
-  public synchronized long[] getValues(long[] keys) throws IOException {
+  public long[] getValues(long[] keys) throws IOException {
     LookupBatch batch = batchesByThread.getOrDefault(Thread.currentThread(), new LookupBatch());
-    // Another thread's read may have found a rotated or replaced file.
-    if (batch.appendCount != appendCount
-        || batch.isDamaged
-        || !currentReader.getTable().equals(batch.currentTable)
-        || !areOlderFilesRead) {
-      readNewRecords();
-      if (!areOlderFilesRead) {
-        readOlderFiles();
+    FileVersions versions = isCurrent(batch) ? null : findVersions();
+    long[] values;
+    Collection<IdRun> runs;
+    synchronized (this) {
+      if (!isCurrent(batch)) {
+        refreshBatch(batch, versions);
       }
-      batch.isDamaged =
-          findInTables(DAMAGE_KEY) > 0
-              || archivedRuns.stream().anyMatch(run -> run.startsWithKey(DAMAGE_KEY))
-              || (firstValue > 0 && findValue(firstKey) < firstValue);
-      batch.appendCount = appendCount;
-      batch.currentTable = currentReader.getTable();
+      values = findUnarchivedValues(keys);
+      runs = archivedRuns;
     }
-    long[] values = new long[keys.length];
-    Arrays.setAll(values, index -> batch.isDamaged ? UNKNOWN_VALUE : findLocalValue(keys[index]));
-    return values;
+    if (batch.isDamaged) {
+      Arrays.fill(values, UNKNOWN_VALUE);
+    }
+    return addArchivedValues(runs, keys, values);
+  }
+
+  private synchronized boolean isCurrent(LookupBatch batch) {
+    // Another thread's read may have found a rotated or replaced file.
+    return batch.appendCount == appendCount
+        && !batch.isDamaged
+        && currentReader.getTable().equals(batch.currentTable)
+        && areOlderFilesRead;
+  }
+
+  private void refreshBatch(LookupBatch batch, @Nullable FileVersions versions) throws IOException {
+    if (versions == null
+        || versions.appendCount() != appendCount
+        || !currentReader.hasReadVersion(
+            versions.current().modifiedMillis(), versions.current().length())
+        || !versions.old().equals(oldVersion)) {
+      readNewRecords();
+    }
+    if (!areOlderFilesRead) {
+      readOlderFiles();
+    }
+    batch.isDamaged =
+        findInTables(DAMAGE_KEY) > 0
+            || archivedRuns.stream().anyMatch(run -> run.startsWithKey(DAMAGE_KEY))
+            || (firstValue > 0 && findValue(firstKey) < firstValue);
+    batch.appendCount = appendCount;
+    batch.currentTable = currentReader.getTable();
   }
 
   @Override
-  public synchronized long[] getReadableValues(long[] keys) throws IOException {
-    readNewRecords();
-    return Arrays.stream(keys).map(this::findLocalValue).toArray();
+  public long[] getReadableValues(long[] keys) throws IOException {
+    long[] values;
+    Collection<IdRun> runs;
+    synchronized (this) {
+      readNewRecords();
+      values = findUnarchivedValues(keys);
+      runs = archivedRuns;
+    }
+    return addArchivedValues(runs, keys, values);
   }
 
   @Override
@@ -154,9 +191,9 @@ final class IdLog implements IdMap {
   private void readNewRecords() throws IOException {
     // In this order a concurrent rotation hides no record.
     currentReader.readNewRecords();
-    for (FileVersion version = findOldVersion();
+    for (FileVersion version = findVersion(oldPath);
         !version.equals(oldVersion);
-        version = findOldVersion()) {
+        version = findVersion(oldPath)) {
       currentReader.readNewRecords();
       oldVersion = version;
       try {
@@ -167,21 +204,40 @@ final class IdLog implements IdMap {
     }
   }
 
-  private FileVersion findOldVersion() {
-    File file = oldPath.toFile();
+  private FileVersions findVersions() {
+    return new FileVersions(appendCount, findVersion(path), findVersion(oldPath));
+  }
+
+  private static FileVersion findVersion(Path filePath) {
+    File file = filePath.toFile();
     return new FileVersion(file.lastModified(), file.length());
   }
 
   private void readOlderFiles() throws IOException {
     areOlderFilesRead = false;
     oldReader.readNewRecords();
-    archivedRuns = archive.mapRuns().keySet();
+    archivedRuns = List.copyOf(archive.mapRuns().keySet());
     areOlderFilesRead = true;
   }
 
-  private long findLocalValue(long key) {
-    return Math.max(
-        findValue(key), Math.max(unsyncedEntries.getValue(key), syncingEntries.getValue(key)));
+  private long[] findUnarchivedValues(long[] keys) {
+    long[] values = new long[keys.length];
+    for (int index = 0; index < keys.length; index++) {
+      long key = keys[index];
+      values[index] =
+          Math.max(
+              findInTables(key),
+              Math.max(unsyncedEntries.getValue(key), syncingEntries.getValue(key)));
+    }
+    return values;
+  }
+
+  /** Raises each of {@code values} to its key's value in {@code runs}, and returns the array. */
+  private static long[] addArchivedValues(Collection<IdRun> runs, long[] keys, long[] values) {
+    for (int index = 0; index < keys.length; index++) {
+      values[index] = Math.max(values[index], IdRun.findMaxValue(runs, keys[index]));
+    }
+    return values;
   }
 
   private long findValue(long key) {
@@ -227,7 +283,7 @@ final class IdLog implements IdMap {
     } finally {
       synchronized (this) {
         syncingEntries = new IdTable();
-        appendCount++;
+        appendCount = appendCount + 1;
       }
     }
   }

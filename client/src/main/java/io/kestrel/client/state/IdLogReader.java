@@ -35,6 +35,11 @@ final class IdLogReader {
     return table;
   }
 
+  /** Returns whether the file of {@code modifiedMillis} and {@code length} has been read. */
+  boolean hasReadVersion(long modifiedMillis, long length) {
+    return modifiedMillis != 0 && modifiedMillis == readMillis && length == offset;
+  }
+
   void readNewRecords() throws IOException {
     // During an outage every transfer causes a look-up, which should not open a file.
     File named = file.toFile();

@@ -41,7 +41,10 @@ public final class OutcomeReporter {
     this.diagnostics = diagnostics;
   }
 
-  /** Counts a new submission, and returns how many await an outcome. */
+  /**
+   * Counts a new submission, and returns how many await an outcome. A refusal that only waits for
+   * the store does not count, or those at the limit would keep the connection there.
+   */
   int addOutstanding(Submission submission) {
     for (UUID id : submission.getIds()) {
       openCounts.incrementCount(submission.getBankId(), id);
@@ -75,6 +78,7 @@ public final class OutcomeReporter {
   void withdrawSubmission(Submission submission) {
     if (!submission.isWithdrawn()) {
       submission.markWithdrawn();
+      outstandingCount.decrementAndGet();
       for (UUID id : submission.getIds()) {
         openCounts.decrementCount(submission.getBankId(), id);
       }
@@ -128,7 +132,8 @@ public final class OutcomeReporter {
           .recordForeignIds(List.of(submission))
           .handle((ignored, failure) -> checkRefusal(submission, outcome));
     }
-    Outcome checked = checkRefusal(submission, outcome);
+    // A withdrawn submission has just passed this check, which is repeated after the write.
+    Outcome checked = submission.isWithdrawn() ? outcome : checkRefusal(submission, outcome);
     if (!(checked instanceof Outcome.Refused)) {
       return CompletableFuture.completedFuture(checked);
     }
@@ -209,7 +214,6 @@ public final class OutcomeReporter {
 
   private void completeFuture(Submission submission, Outcome outcome) {
     withdrawSubmission(submission);
-    outstandingCount.decrementAndGet();
     String nextStep =
         submission.isCancellation()
             ? "; cancel the transfer again"

@@ -32,6 +32,11 @@ public final class SentIdRecorder {
   /** Bounds the memory while the store hangs, since each submission ends at its deadline. */
   private static final int MAX_UNSYNCED_COUNT = 1 << 18;
 
+  private static final int MAX_NEW_REFUSALS_PER_SLICE = 1_024;
+
+  /** These also come from the application's threads, and each costs less. */
+  private static final int MAX_SYNCED_REFUSALS_PER_SLICE = 2_048;
+
   /**
    * The store when a submission began.
    *
@@ -58,6 +63,8 @@ public final class SentIdRecorder {
   /** A closed connection runs no task, so {@link #close} runs the remaining ones of these. */
   private final Queue<Runnable> callbacks = new ConcurrentLinkedQueue<>();
 
+  private final RefusalQueue newRefusals;
+  private final RefusalQueue syncedRefusals;
   private final AtomicInteger ownRefusalCount = new AtomicInteger();
   private volatile @Nullable CachedBaseline cachedBaseline;
   private volatile boolean isClosed;
@@ -66,6 +73,7 @@ public final class SentIdRecorder {
   public SentIdRecorder(
       SentIds sentIds,
       TrustedState trustedState,
+      Scheduler scheduler,
       Executor workerExecutor,
       Executor connectionExecutor) {
     this.sentIds = sentIds.withEarlierIds(trustedState.getState().sentIdFilter());
@@ -74,6 +82,10 @@ public final class SentIdRecorder {
     this.areIdsInState = trustedState.hasStore() && !sentIds.isDurable();
     this.workerExecutor = workerExecutor;
     this.connectionExecutor = connectionExecutor;
+    this.newRefusals =
+        new RefusalQueue(scheduler, connectionExecutor, sentIds, MAX_NEW_REFUSALS_PER_SLICE);
+    this.syncedRefusals =
+        new RefusalQueue(scheduler, connectionExecutor, sentIds, MAX_SYNCED_REFUSALS_PER_SLICE);
   }
 
   /**
@@ -100,6 +112,15 @@ public final class SentIdRecorder {
   /** Runs {@code task}, whose refusals share file reads. Runs on any thread. */
   void runLookupBatch(Runnable task) {
     sentIds.runLookupBatch(task);
+  }
+
+  /** Runs {@code task}, which refuses one submission, without delaying the other transfers. */
+  void scheduleRefusal(Runnable task) {
+    newRefusals.addTask(task);
+  }
+
+  void runScheduledRefusals() {
+    newRefusals.runAllTasks();
   }
 
   void invalidateLookupBatch() {
@@ -241,7 +262,9 @@ public final class SentIdRecorder {
       for (UUID id : submission.getIds()) {
         writes.add(sentIds.cancelWaiting(submission.getBankId(), id));
       }
-      return awaitSync(CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new)));
+      return awaitSync(
+          CompletableFuture.allOf(writes.toArray(CompletableFuture<?>[]::new)),
+          syncedRefusals::addTask);
     } catch (IOException unreadable) {
       return CompletableFuture.failedFuture(unreadable);
     }
@@ -356,17 +379,23 @@ public final class SentIdRecorder {
     isClosed = true;
     sentIds.sync();
     runCallbacks();
+    syncedRefusals.runAllTasks();
     if (senderLock != null) {
       senderLock.close();
     }
   }
 
   private CompletableFuture<Void> awaitSync(CompletableFuture<Void> write) {
+    return awaitSync(write, this::addCallback);
+  }
+
+  private CompletableFuture<Void> awaitSync(
+      CompletableFuture<Void> write, Executor callbackExecutor) {
     if (write.isDone()) {
       return write;
     }
     CompletableFuture<Void> result =
-        write.whenCompleteAsync((ignored, failure) -> {}, this::addCallback);
+        write.whenCompleteAsync((ignored, failure) -> {}, callbackExecutor);
     startSync();
     return result;
   }

@@ -156,6 +156,8 @@ public final class Submitter {
     sentIds.invalidateLookupBatch();
     int excessCount = reporter.addOutstanding(submission) - settings.maxOutstandingTransfers();
     if (excessCount > 0) {
+      // Its refusal may wait for the store until the deadline.
+      submission.startTimeout(scheduler.getMonotonicNanos());
       sentIds.runLookupBatch(() -> refuseExcess(submission, excessCount));
       if (submission.isFinished()) {
         return submission.getFuture();
@@ -174,7 +176,7 @@ public final class Submitter {
   /** A retry cannot be refused, and would end as unknown. So it may exceed the limit by half. */
   private void refuseExcess(Submission submission, int excessCount) {
     if (excessCount > settings.maxOutstandingTransfers() / 2
-        || !reporter.mayBeRecorded(submission)) {
+        || reporter.tryWithdraw(submission)) {
       submission.finish(limitRefusal);
     }
   }
@@ -329,7 +331,7 @@ public final class Submitter {
 
   private void refuseQueue(BankQueue bank, Failure cause) {
     if (cause.getCode() != ErrorCode.NOT_MIGRATED) {
-      bank.takeAllSubmissions().forEach(submission -> refusals.refuseSubmission(submission, cause));
+      bank.takeAllSubmissions().forEach(submission -> scheduleRefusal(submission, cause));
       return;
     }
     bank.resetAdmission();
@@ -341,6 +343,10 @@ public final class Submitter {
       }
     }
     flushBank(bank);
+  }
+
+  private void scheduleRefusal(Submission submission, Failure cause) {
+    sentIds.scheduleRefusal(() -> refusals.refuseSubmission(submission, cause));
   }
 
   public void flushBlockedBanks() {
@@ -355,7 +361,7 @@ public final class Submitter {
     blockedBanks.forEach(bank -> bank.refuseOverdue(nowNanos, router::describeProblem));
     requeueLimitedBanks();
     for (BankQueue bank : readyBanks) {
-      bank.shedBacklog(nowNanos, submission -> refusals.refuseSubmission(submission, OVERLOAD));
+      bank.shedBacklog(nowNanos, submission -> scheduleRefusal(submission, OVERLOAD));
       bank.refuseOverdue(nowNanos, () -> OVERLOAD_CAUSE);
     }
   }
@@ -385,6 +391,7 @@ public final class Submitter {
 
   /** Ends every submission that has left the inbox. */
   public void close() {
+    sentIds.runScheduledRefusals();
     requeueLimitedBanks();
     lingeringBanks.forEach(bank -> bank.refuseAll(Failures.CLOSED));
     blockedBanks.forEach(bank -> bank.refuseAll(Failures.CLOSED));
