@@ -472,7 +472,8 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A message acted on the first of two contradicting identifiers](bugs/original-second-identifier.md)
 - [A new UETR beside a TxId that 0.3.0 paid never got its conflict](bugs/claimed-txid-taken-for-resend.md)
 - [An idle gateway answered a large message with 429](bugs/oversized-message-gets-429.md)
-- [With a state file, refusals starve an overloaded connection (partly open)](bugs/refusals-starve-connection.md)
+- [With a state file, refusals starve an overloaded connection](bugs/refusals-starve-connection.md)
+- [A group look-up revealed another bank's IDs](bugs/group-lookup-reveals-ids.md)
 - [A large message exceeded its own read quota](bugs/message-exceeds-read-quota.md)
 - [The launcher gave the gateway no XML libraries](bugs/launcher-omits-xml-libraries.md)
 - [Clearing system codes were case-sensitive](bugs/clearing-code-letter-case.md)

@@ -62,8 +62,7 @@ class RefusalBacklogTest extends ScriptedTestBase {
 
   @Test
   void refusalAtTheLimitWaitsForASlowSyncUntilItsDeadline() {
-    BankClient bank =
-        openBankWithOneSlot();
+    BankClient bank = openBankWithOneSlot();
     // Like System.nanoTime, the clock is now further from 0 than a timeout.
     scheduler.advance(ClientSettings.DEFAULT.timeout());
     workerExecutor = task -> scheduler.schedule(Duration.ofSeconds(1).toNanos(), task);
@@ -74,8 +73,7 @@ class RefusalBacklogTest extends ScriptedTestBase {
 
   @Test
   void refusalThatWaitsForTheStoreDoesNotCountAsOutstanding() {
-    BankClient bank =
-        openBankWithOneSlot();
+    BankClient bank = openBankWithOneSlot();
     List<Runnable> blockedTasks = new ArrayList<>();
     workerExecutor = blockedTasks::add;
     CompletableFuture<Outcome> first =
@@ -93,10 +91,10 @@ class RefusalBacklogTest extends ScriptedTestBase {
 
   private BankClient openBankWithOneSlot() {
     return openActiveBank(
-            openConnection(
-                createBuilder()
-                    .settings(ClientSettings.DEFAULT.withMaxOutstandingTransfers(1))
-                    .stateFile(directory.resolve("client.state"))));
+        openConnection(
+            createBuilder()
+                .settings(ClientSettings.DEFAULT.withMaxOutstandingTransfers(1))
+                .stateFile(directory.resolve("client.state"))));
   }
 
   private RegionConnection openSlowConnection(boolean hasStateFile) {

@@ -130,7 +130,8 @@ public final class ConnectionCore {
             ? SentIds.createInMemory()
             : stateStore.getSentIds().withRecoveryCount(genesis.getRecoveryCount());
     sentIdRecorder =
-        new SentIdRecorder(sentIds, trustedState, scheduler, runtime.workerExecutor(), this::execute);
+        new SentIdRecorder(
+            sentIds, trustedState, scheduler, runtime.workerExecutor(), this::execute);
     OutcomeReporter reporter =
         new OutcomeReporter(trustedState, sentIdRecorder, runtime.diagnostics());
     PaymentFollower follower = new PaymentFollower(scheduler, router, trustedState);

@@ -175,8 +175,7 @@ public final class Submitter {
 
   /** A retry cannot be refused, and would end as unknown. So it may exceed the limit by half. */
   private void refuseExcess(Submission submission, int excessCount) {
-    if (excessCount > settings.maxOutstandingTransfers() / 2
-        || reporter.tryWithdraw(submission)) {
+    if (excessCount > settings.maxOutstandingTransfers() / 2 || reporter.tryWithdraw(submission)) {
       submission.finish(limitRefusal);
     }
   }

@@ -150,15 +150,14 @@ public record SettlementLookups(
           position -> {
             if (position == TransferIdIndex.ABSENT) {
               reply(absentAnswer);
-            } else if (!isInPrefix(position)) {
-              reply(Entry.NO_POSITION);
             } else {
               steps.runOnWorker(
                   call,
                   () -> readMatchingGroup(position, terms),
                   group -> {
                     group.ifPresent(found -> requireParty(found, terms.submitterBankId()));
-                    reply(group.isPresent() ? position : absentAnswer);
+                    long groupAnswer = isInPrefix(position) ? position : Entry.NO_POSITION;
+                    reply(group.isPresent() ? groupAnswer : absentAnswer);
                   });
             }
           });
