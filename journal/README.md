@@ -164,6 +164,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Clock skew stopped the catch-up through a third region](bugs/clock-skew-stops-catch-up.md)
 - [A moved bank's daily limit did not reset](bugs/daily-limit-after-retirement.md)
 - [Deadlines under fast clocks, and after an outage](bugs/deadlines-under-fast-clocks.md)
+- [An unfunded group revealed any account's balance](bugs/group-reveals-balance.md)
 - [An export ended inside a group](bugs/export-ends-inside-group.md)
 - [A UUID that 0.1.0 paid without hyphens is paid again by a single transfer](bugs/first-release-uuid-without-hyphens.md)
 - [A region that was retired while frozen confirmed stale reads](bugs/frozen-region-confirms-reads.md)

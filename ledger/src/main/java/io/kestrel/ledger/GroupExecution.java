@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 
 /**
  * The execution of one group. It checks everything before it changes anything: the signers, the
@@ -30,6 +31,7 @@ final class GroupExecution {
   private final Set<Integer> signerRows = new HashSet<>();
 
   // What the legs so far would do, by the row of the account and of the limit.
+  private final Map<Integer, Long> netChanges = new HashMap<>();
   private final Map<Integer, Long> balances = new HashMap<>();
   private final Map<Integer, Long> limitTotals = new HashMap<>();
 
@@ -105,8 +107,10 @@ final class GroupExecution {
         List.<Function<ResolvedLeg, ResultCode>>of(
             this::checkFields,
             this::addToLimitTotal,
+            this::addToNetChanges,
+            this::checkFunds,
             this::addToBalances,
-            this::checkFinalBalances)) {
+            this::checkFinalBalance)) {
       for (int legIndex = 0; legIndex < legs.size() && result == ResultCode.OK; legIndex++) {
         result = check.apply(legs.get(legIndex));
         failedLegIndex = result == ResultCode.OK ? TransferEntry.NO_LEG : legIndex;
@@ -163,23 +167,38 @@ final class GroupExecution {
     return limits.checkPayment(limitRow, amount, pendingAmount, getLimitTimeMillis(leg));
   }
 
+  private ResultCode addToNetChanges(ResolvedLeg leg) {
+    return moveAmount(leg, netChanges, _ -> 0);
+  }
+
+  /** Precedes the checks of payees' balances, so that an unfunded group reveals none of them. */
+  private ResultCode checkFunds(ResolvedLeg leg) {
+    long netChange = netChanges.getOrDefault(leg.payerRow(), 0L);
+    return netChange >= 0 || accounts.canDebit(leg.payerRow(), -netChange)
+        ? ResultCode.OK
+        : ResultCode.INSUFFICIENT_FUNDS;
+  }
+
   /** A balance may pass its credit limit between two legs, but it must always fit 64 bits. */
   private ResultCode addToBalances(ResolvedLeg leg) {
+    return moveAmount(leg, balances, accounts::getBalance);
+  }
+
+  /** Applies {@code leg} to {@code totals}, by account row, unless one would overflow. */
+  private static ResultCode moveAmount(
+      ResolvedLeg leg, Map<Integer, Long> totals, IntToLongFunction initialTotal) {
     long amount = leg.transfer().amount();
-    long payerBalance = getBalance(leg.payerRow());
-    long payeeBalance = getBalance(leg.payeeRow());
-    if (payerBalance < Long.MIN_VALUE + amount || payeeBalance > Long.MAX_VALUE - amount) {
+    long payerTotal = totals.computeIfAbsent(leg.payerRow(), initialTotal::applyAsLong);
+    long payeeTotal = totals.computeIfAbsent(leg.payeeRow(), initialTotal::applyAsLong);
+    if (payerTotal < Long.MIN_VALUE + amount || payeeTotal > Long.MAX_VALUE - amount) {
       return ResultCode.BALANCE_OVERFLOW;
     }
-    balances.put(leg.payerRow(), payerBalance - amount);
-    balances.put(leg.payeeRow(), payeeBalance + amount);
+    totals.put(leg.payerRow(), payerTotal - amount);
+    totals.put(leg.payeeRow(), payeeTotal + amount);
     return ResultCode.OK;
   }
 
-  private ResultCode checkFinalBalances(ResolvedLeg leg) {
-    if (getBalance(leg.payerRow()) < accounts.getMinBalance(leg.payerRow())) {
-      return ResultCode.INSUFFICIENT_FUNDS;
-    }
+  private ResultCode checkFinalBalance(ResolvedLeg leg) {
     return getBalance(leg.payeeRow()) > accounts.getMaxBalance(leg.payeeRow())
         ? ResultCode.BALANCE_OVERFLOW
         : ResultCode.OK;

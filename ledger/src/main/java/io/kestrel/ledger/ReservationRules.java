@@ -47,7 +47,9 @@ final class ReservationRules {
     if (!reservations.hasCapacity(request.bankRow())) {
       return ResultCode.TOO_MANY_RESERVATIONS;
     }
-    if (!accounts.canHold(payerRow, payeeRow, transfer.amount())) {
+    // An unfunded reservation fails below, so that it does not reveal the payee's total.
+    if (accounts.canDebit(payerRow, transfer.amount())
+        && !accounts.canHold(payerRow, payeeRow, transfer.amount())) {
       return ResultCode.BALANCE_OVERFLOW;
     }
     result = transferRules.admitAmount(request, payerRow, payeeRow, transfer.amount());

@@ -44,6 +44,19 @@ class GroupExecutionTest {
   }
 
   @Test
+  void unfundedGroupRevealsNothingOfAPayeesBalance() {
+    assertThat(banks.runTransfer(2, banks.createPayment(20, 10, 50))).isEqualTo(ResultCode.OK);
+    Transfer group =
+        banks.createGroup(
+            0, List.of(), List.of(createLeg(0, 10, Long.MAX_VALUE - 60), createLeg(0, 10, 20)));
+
+    TransferEntry entry = banks.executeTransfers(0, group).getFirst();
+
+    assertThat(entry.result()).isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
+    assertThat(entry.failedLegIndex()).isZero();
+  }
+
+  @Test
   void failureReachesEachSignerAndNoPayee() {
     banks.runCommand(new RegistryOperation.LimitBank(1, "USD", 59, 1000));
     List<TransferEntry> entries = banks.executeTransfers(0, exchange);

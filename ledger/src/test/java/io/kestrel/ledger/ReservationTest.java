@@ -85,6 +85,13 @@ class ReservationTest {
   }
 
   @Test
+  void unfundedReservationRevealsNothingOfThePayeesReservations() {
+    openReservation(60);
+    assertThat(banks.runTransfer(2, banks.createReservation(20, 10, Long.MAX_VALUE - 59, 1)))
+        .isEqualTo(ResultCode.INSUFFICIENT_FUNDS);
+  }
+
+  @Test
   void refusesADeadlineOutsideTheAllowedRange() {
     long maxMillis = Action.Reservation.MAX_DURATION_MILLIS;
     assertThat(
