@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +65,7 @@ final class IdLog implements IdMap {
   private int readGapCount;
 
   /** Changes under the monitor. */
-  private volatile long appendCount;
+  private final AtomicLong appendCount = new AtomicLong();
 
   // The first record that this object has synced. Files that lack it have been replaced.
   private long firstKey;
@@ -140,7 +141,7 @@ final class IdLog implements IdMap {
 
   private synchronized boolean isCurrent(LookupBatch batch) {
     // Another thread's read may have found a rotated or replaced file.
-    return batch.appendCount == appendCount
+    return batch.appendCount == appendCount.get()
         && !batch.isDamaged
         && currentReader.getTable().equals(batch.currentTable)
         && areOlderFilesRead;
@@ -148,7 +149,7 @@ final class IdLog implements IdMap {
 
   private void refreshBatch(LookupBatch batch, @Nullable FileVersions versions) throws IOException {
     if (versions == null
-        || versions.appendCount() != appendCount
+        || versions.appendCount() != appendCount.get()
         || !currentReader.hasReadVersion(
             versions.current().modifiedMillis(), versions.current().length())
         || !versions.old().equals(oldVersion)) {
@@ -161,7 +162,7 @@ final class IdLog implements IdMap {
         findInTables(DAMAGE_KEY) > 0
             || archivedRuns.stream().anyMatch(run -> run.startsWithKey(DAMAGE_KEY))
             || (firstValue > 0 && findValue(firstKey) < firstValue);
-    batch.appendCount = appendCount;
+    batch.appendCount = appendCount.get();
     batch.currentTable = currentReader.getTable();
   }
 
@@ -205,7 +206,7 @@ final class IdLog implements IdMap {
   }
 
   private FileVersions findVersions() {
-    return new FileVersions(appendCount, findVersion(path), findVersion(oldPath));
+    return new FileVersions(appendCount.get(), findVersion(path), findVersion(oldPath));
   }
 
   private static FileVersion findVersion(Path filePath) {
@@ -283,7 +284,7 @@ final class IdLog implements IdMap {
     } finally {
       synchronized (this) {
         syncingEntries = new IdTable();
-        appendCount = appendCount + 1;
+        appendCount.incrementAndGet();
       }
     }
   }

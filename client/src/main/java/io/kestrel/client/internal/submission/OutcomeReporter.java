@@ -11,6 +11,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
@@ -22,17 +23,26 @@ import java.util.function.Supplier;
 public final class OutcomeReporter {
   private static final String STORE_TIMEOUT = "the store did not answer before the deadline";
 
+  /** An outcome that is decided at the deadline gets this many ticks for its write. */
+  private static final int STORE_GRACE_TICK_COUNT = 3;
+
   /** An outcome that waits for the store. */
   private record PendingOutcome(
-      Submission submission, Outcome outcome, CompletableFuture<Outcome> result) {}
+      Submission submission, Outcome outcome, CompletableFuture<Outcome> result, long tickNumber) {}
 
   private final TrustedState trustedState;
   private final SentIdRecorder sentIds;
   private final Diagnostics diagnostics;
   private final AtomicInteger outstandingCount = new AtomicInteger();
+  private final AtomicInteger unwithdrawnCount = new AtomicInteger();
   private final OpenIdCounts openCounts = new OpenIdCounts();
   private final Queue<PendingOutcome> pendingOutcomes = new ConcurrentLinkedQueue<>();
   private final AtomicReference<String> lastLoggedFailure = new AtomicReference<>("");
+
+  /** No pending outcome has an earlier deadline. Under overload, a scan per tick is expensive. */
+  private final AtomicLong nextDeadlineNanos = new AtomicLong(Long.MAX_VALUE);
+
+  private final AtomicLong tickCount = new AtomicLong();
 
   public OutcomeReporter(
       TrustedState trustedState, SentIdRecorder sentIds, Diagnostics diagnostics) {
@@ -42,14 +52,16 @@ public final class OutcomeReporter {
   }
 
   /**
-   * Counts a new submission, and returns how many await an outcome. A refusal that only waits for
-   * the store does not count, or those at the limit would keep the connection there.
+   * Counts a new submission, and returns by how many {@code maxCount} is exceeded. As many refusals
+   * again may wait for the store, or those at the limit would keep the connection there.
    */
-  int addOutstanding(Submission submission) {
+  int addOutstanding(Submission submission, int maxCount) {
     for (UUID id : submission.getIds()) {
       openCounts.incrementCount(submission.getBankId(), id);
     }
-    return outstandingCount.incrementAndGet();
+    return Math.max(
+            unwithdrawnCount.incrementAndGet(), outstandingCount.incrementAndGet() - maxCount)
+        - maxCount;
   }
 
   /**
@@ -78,7 +90,7 @@ public final class OutcomeReporter {
   void withdrawSubmission(Submission submission) {
     if (!submission.isWithdrawn()) {
       submission.markWithdrawn();
-      outstandingCount.decrementAndGet();
+      unwithdrawnCount.decrementAndGet();
       for (UUID id : submission.getIds()) {
         openCounts.decrementCount(submission.getBankId(), id);
       }
@@ -104,17 +116,29 @@ public final class OutcomeReporter {
     }
     CompletableFuture<Outcome> result = storeOutcome(submission, outcome);
     if (!result.isDone()) {
-      pendingOutcomes.add(new PendingOutcome(submission, outcome, result));
+      pendingOutcomes.add(new PendingOutcome(submission, outcome, result, tickCount.get()));
+      nextDeadlineNanos.accumulateAndGet(submission.getDeadlineNanos(), Math::min);
     }
     result.thenAccept(stored -> completeFuture(submission, stored));
   }
 
   /** Ends the submissions whose outcome still waits for the store at their deadline. */
   void expireDeadlines(long nowNanos) {
+    long tickNumber = tickCount.incrementAndGet();
+    while (!pendingOutcomes.isEmpty() && pendingOutcomes.element().result().isDone()) {
+      pendingOutcomes.remove();
+    }
+    if (nowNanos < nextDeadlineNanos.get()) {
+      return;
+    }
+    nextDeadlineNanos.set(Long.MAX_VALUE);
     pendingOutcomes.removeIf(pending -> pending.result().isDone());
     for (PendingOutcome pending : pendingOutcomes) {
-      if (pending.submission().isStoreOverdue(nowNanos)) {
+      long deadlineNanos = pending.submission().getDeadlineNanos();
+      if (nowNanos >= deadlineNanos && tickNumber - pending.tickNumber() > STORE_GRACE_TICK_COUNT) {
         pending.result().complete(createUnstoredOutcome(pending.outcome(), STORE_TIMEOUT));
+      } else {
+        nextDeadlineNanos.accumulateAndGet(deadlineNanos, Math::min);
       }
     }
   }
@@ -214,6 +238,7 @@ public final class OutcomeReporter {
 
   private void completeFuture(Submission submission, Outcome outcome) {
     withdrawSubmission(submission);
+    outstandingCount.decrementAndGet();
     String nextStep =
         submission.isCancellation()
             ? "; cancel the transfer again"

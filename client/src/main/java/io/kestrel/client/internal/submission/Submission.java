@@ -27,9 +27,6 @@ final class Submission {
   /** The ID, its name key, and the alternate ID, its alias target or the reused {@code TxId}. */
   static final int MAX_LOOKUP_KEY_COUNT = 3;
 
-  /** An outcome that is decided at the deadline gets this many ticks for its write. */
-  private static final int STORE_GRACE_TICK_COUNT = 3;
-
   private final BankQueue bank;
   private Transfer transfer;
 
@@ -50,7 +47,6 @@ final class Submission {
   private @Nullable UUID aliasTargetId;
   private long refusalSequence;
   private int readGapCount;
-  private int storeTickCount;
   private boolean isWithdrawn;
   private boolean isHistoryChecked;
   private boolean isSent;
@@ -275,9 +271,8 @@ final class Submission {
     return timeoutNanos - getAgeNanos(nowNanos);
   }
 
-  /** Called once per tick while the outcome waits for the store. */
-  boolean isStoreOverdue(long nowNanos) {
-    return ++storeTickCount > STORE_GRACE_TICK_COUNT && getRemainingNanos(nowNanos) <= 0;
+  long getDeadlineNanos() {
+    return startNanos + timeoutNanos;
   }
 
   /** Returns whether the transfer needs no further request. Its outcome may still be open. */

@@ -154,7 +154,7 @@ public final class Submitter {
   private CompletableFuture<Outcome> addSubmission(Submission submission) {
     // A callback can submit within a batch, whose file read precedes this submission.
     sentIds.invalidateLookupBatch();
-    int excessCount = reporter.addOutstanding(submission) - settings.maxOutstandingTransfers();
+    int excessCount = reporter.addOutstanding(submission, settings.maxOutstandingTransfers());
     if (excessCount > 0) {
       // Its refusal may wait for the store until the deadline.
       submission.startTimeout(scheduler.getMonotonicNanos());
