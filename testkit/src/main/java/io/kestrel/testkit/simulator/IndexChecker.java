@@ -67,7 +67,7 @@ public final class IndexChecker {
                 .isComplete(transfer.bankId())) {
           keysByBankId
               .computeIfAbsent(transfer.bankId(), _ -> new ArrayList<>())
-              .addAll(EntryKeys.listKeys(transfer.toBytes()));
+              .addAll(listCoveredKeys(member.getReplica(), transfer));
         }
       }
       keysByBankId.values().removeIf(List::isEmpty);
@@ -80,6 +80,20 @@ public final class IndexChecker {
           "P4",
           "a replica claims a complete index, but finds a recorded ID absent");
     }
+  }
+
+  /**
+   * Returns the keys of a covered bank's {@code entry} that {@code replica} must find. The key of a
+   * reservation's end belongs to no bank, and the replica reports its coverage separately.
+   */
+  private static List<TransferKey> listCoveredKeys(Replica replica, TransferEntry entry) {
+    IndexCoverage coverage = replica.getStateSync().getIndexCoverage();
+    return EntryKeys.listKeys(entry.toBytes()).stream()
+        .filter(
+            key ->
+                !key.equals(TransferKey.createReservationEndKey(key.idHigh()))
+                    || coverage.isComplete(key.bankId()))
+        .toList();
   }
 
   /** Runs both stages of a look-up of one bank's {@code keys}. */
