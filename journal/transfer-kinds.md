@@ -18,7 +18,7 @@
 
 ## State
 
-Held amounts are in a side table, behind a flag in the account's row, so an account stays at five words. The rows of open reservations are themselves a binary heap by deadline, in copy-on-write pages: a snapshot copies no row, and a restore sorts nothing.
+Held amounts are in a side table, behind a flag in the account's row, so an account stays at five words. The rows of open reservations are themselves a heap by deadline, in copy-on-write pages: a snapshot copies no row, and a restore sorts nothing.
 With 1,048,576 reservations due at once, a cut's 1,024 expiries took 2.9 ms of CPU on average and 20 ms at worst (`ExecutionBenchmark.measureExpiry`, one run).
 
 ## Credit copies

@@ -5,7 +5,7 @@ import io.kestrel.protocol.transfer.Transfer;
 import java.util.UUID;
 
 /**
- * The open reservations, by the position of their entry. The rows form a binary heap in the order
+ * The open reservations, by the position of their entry. The rows form a heap in the order
  * of deadline and then position, so row 0 expires next, and a restored snapshot needs no sorting.
  */
 final class ReservationTable {
@@ -20,6 +20,9 @@ final class ReservationTable {
   private static final int LIMIT_DAY = 6;
 
   private static final int BANK_COUNT = 1;
+
+  /** Each level costs an expiry a swap, with cache misses and, during a snapshot, a page's copy. */
+  private static final int HEAP_ARITY = 8;
 
   final RowTable rows = new RowTable(COLUMN_COUNT);
 
@@ -108,22 +111,28 @@ final class ReservationTable {
   }
 
   private void siftUp(int firstRow) {
-    for (int row = firstRow; row > 0 && isEarlier(row, (row - 1) / 2); row = (row - 1) / 2) {
-      rows.swapRows(row, (row - 1) / 2);
+    for (int row = firstRow; row > 0 && isEarlier(row, getParent(row)); row = getParent(row)) {
+      rows.swapRows(row, getParent(row));
     }
   }
 
   private void siftDown(int firstRow) {
-    int row = firstRow;
-    for (int child = 2 * row + 1; child < rows.getRowCount(); child = 2 * row + 1) {
-      int earlierChild =
-          child + 1 < rows.getRowCount() && isEarlier(child + 1, child) ? child + 1 : child;
-      if (!isEarlier(earlierChild, row)) {
+    for (int row = firstRow; ; ) {
+      int earliestRow = row;
+      int endRow = Math.min(HEAP_ARITY * (row + 1) + 1, rows.getRowCount());
+      for (int child = HEAP_ARITY * row + 1; child < endRow; child++) {
+        earliestRow = isEarlier(child, earliestRow) ? child : earliestRow;
+      }
+      if (earliestRow == row) {
         return;
       }
-      rows.swapRows(row, earlierChild);
-      row = earlierChild;
+      rows.swapRows(row, earliestRow);
+      row = earliestRow;
     }
+  }
+
+  private static int getParent(int row) {
+    return (row - 1) / HEAP_ARITY;
   }
 
   private boolean isEarlier(int row, int otherRow) {

@@ -142,12 +142,16 @@ public final class RowTable {
   }
 
   void swapRows(int row, int otherRow) {
-    int slot = findSlot(getValue(row, KEY));
-    int otherSlot = findSlot(getValue(otherRow, KEY));
+    int slot = findSlotOfRow(row);
+    int otherSlot = findSlotOfRow(otherRow);
+    long[] page = getWritablePage(row);
+    long[] otherPage = getWritablePage(otherRow);
+    int offset = computeOffset(row, KEY, columnCount);
+    int otherOffset = computeOffset(otherRow, KEY, columnCount);
     for (int column = 0; column < columnCount; column++) {
-      long value = getValue(row, column);
-      setValue(row, column, getValue(otherRow, column));
-      setValue(otherRow, column, value);
+      long value = page[offset + column];
+      page[offset + column] = otherPage[otherOffset + column];
+      otherPage[otherOffset + column] = value;
     }
     slots[slot] = otherRow + 1;
     slots[otherSlot] = row + 1;
@@ -158,7 +162,7 @@ public final class RowTable {
     int lastRow = rowCount - 1;
     swapRows(row, lastRow);
     int mask = slots.length - 1;
-    int emptySlot = findSlot(getValue(lastRow, KEY));
+    int emptySlot = findSlotOfRow(lastRow);
     // Backward-shift deletion: each later key whose probe passes the empty slot moves into it.
     for (int slot = (emptySlot + 1) & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
       int probeLength = (slot - computeFirstSlot(getValue(slots[slot] - 1, KEY))) & mask;
@@ -230,6 +234,16 @@ public final class RowTable {
 
   private int computeFirstSlot(long key) {
     return (int) ((key * FIBONACCI_MULTIPLIER) >>> Long.numberOfLeadingZeros(slots.length - 1));
+  }
+
+  /** Unlike {@link #findSlot}, reads no other row, each of which would be a cache miss. */
+  private int findSlotOfRow(int row) {
+    int mask = slots.length - 1;
+    int slot = computeFirstSlot(getValue(row, KEY));
+    while (slots[slot] != row + 1) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
   }
 
   /** Returns the slot that holds {@code key}, or the empty slot at which its probe ends. */

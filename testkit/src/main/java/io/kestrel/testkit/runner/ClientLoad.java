@@ -52,6 +52,7 @@ final class ClientLoad implements AutoCloseable {
   private final List<ClientPool> pools = new CopyOnWriteArrayList<>();
 
   private final BankConnections bankConnections;
+  private final OperationSubmitter submitter;
   private final Map<Integer, BankClient> clientByBankId = new ConcurrentHashMap<>();
   private final Map<Integer, SubmissionTable> submissionsByRegion = new TreeMap<>();
   private final List<LoadGenerator> generators = new ArrayList<>();
@@ -73,6 +74,9 @@ final class ClientLoad implements AutoCloseable {
             .withMaxTransfersPerRequest(workload.traffic().maxTransfersPerRequest())
             .withTimeout(runLength.plus(NetworkSetup.STEP_TIMEOUT));
     bankConnections = new BankConnections(plan.network(), settings);
+    submitter =
+        new OperationSubmitter(
+            plan, bankId -> clientByBankId.computeIfAbsent(bankId, this::openRemoteBank));
 
     plan.listRegionsWithBanks().parallelStream()
         .filter(region -> role.runsBanks().test(plan.network().getRegions().get(region)))
@@ -93,9 +97,6 @@ final class ClientLoad implements AutoCloseable {
   /** Opens every bank's client, and returns once each region has seen the whole set-up. */
   void connectBanks(long setupSize) throws InterruptedException {
     BankDirectory directory = plan.traffic().getBanks();
-    OperationSubmitter submitter =
-        new OperationSubmitter(
-            plan, bankId -> clientByBankId.computeIfAbsent(bankId, this::openRemoteBank));
     for (int region : submissionsByRegion.keySet()) {
       SubmissionTable table = getOrPlanSubmissions(region);
       boolean hasConnectionPerBank = plan.workload().traffic().connectionPerBank();
@@ -174,6 +175,7 @@ final class ClientLoad implements AutoCloseable {
   }
 
   void startTraffic(RunClock clock) {
+    submitter.setClock(clock);
     followers.forEach(follower -> follower.readEntries(clock));
     probes.forEach(probe -> probeThreads.execute(() -> probe.readUntilInterrupted(clock)));
     generators.forEach(generator -> startLoadThreads(generator, clock));

@@ -43,7 +43,7 @@ final class TransferGenerator {
     TransferFields payment =
         drawTransfer(region, drawPayerBankId(region, random), timeMicros, random);
     double draw = random.nextDouble() - traffic.operations().reservationShare();
-    if (draw < 0) {
+    if (draw < 0 || (timeMicros < 0 && traffic.operations().massExpirySeconds().isPresent())) {
       return payment.replaceKind(TransferKind.RESERVATION);
     }
     return draw < traffic.operations().groupShare()

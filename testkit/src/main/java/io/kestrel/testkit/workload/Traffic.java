@@ -1,6 +1,7 @@
 package io.kestrel.testkit.workload;
 
 import java.util.List;
+import java.util.OptionalDouble;
 
 /**
  * The offered load. Retries and conflicts are extra submissions on top of {@code rate}.
@@ -38,8 +39,12 @@ public record Traffic(
   /**
    * The shares of the new transfers that are reservations and groups, and of the settled payments
    * that are returned.
+   *
+   * @param massExpirySeconds if present, each new transfer of the warm-up is a reservation, and all
+   *     reservations stay unanswered until this common deadline
    */
-  public record OperationShares(double reservationShare, double groupShare, double returnShare) {}
+  public record OperationShares(
+      double reservationShare, double groupShare, double returnShare, OptionalDouble massExpirySeconds) {}
 
   /** A closed interval. */
   public record Range(double min, double max) {}

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.ToDoubleFunction;
@@ -201,6 +202,7 @@ public final class WorkloadParser {
             "reservation_share",
             "group_share",
             "return_share",
+            "mass_expiry_at_s",
             "reads_per_s",
             "read_share",
             "feed_share",
@@ -238,7 +240,8 @@ public final class WorkloadParser {
                     0,
                     BigDecimal.ONE.subtract(BigDecimal.valueOf(reservationShare)).doubleValue(),
                     0),
-            table.getChild("return_share").getNumber(0, 1, 0)));
+            table.getChild("return_share").getNumber(0, 1, 0),
+            table.getChild("mass_expiry_at_s").readOrDefault(OptionalDouble.empty(), time -> OptionalDouble.of(time.getNumber(0, MAX_SECONDS)))));
   }
 
   private static RateCurve parseRateCurve(TomlValue array) {
