@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	frameHeaderBytes       = 8
-	compressedBlockVersion = 2
+	frameHeaderBytes      = 8
+	zstdBlockVersion      = 2
+	bitPackedBlockVersion = 3
 )
 
 var decoder, _ = zstd.NewReader(nil)
@@ -35,16 +36,42 @@ func (tree *merkleTree) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 	return hashes, nil
 }
 
+// unpackEntries returns the lengths and entries of a bit-packed block.
+func unpackEntries(packed []byte, entryCount uint16) (plain []byte) {
+	var common, mask []byte
+	wordCount, packed := packed[0], packed[1:]
+	for ; wordCount > 0; wordCount-- {
+		common, mask, packed = append(common, packed[:8]...), append(mask, packed[8:16]...), packed[16:]
+	}
+	for ; entryCount > 0; entryCount-- {
+		length, lengthBytes := binary.Uvarint(packed)
+		plain, packed = append(append(plain, packed[:lengthBytes]...), common...), packed[lengthBytes:]
+		prefix, readBits := plain[len(plain)-len(common):], 0
+		for bit := 0; bit < 8*len(mask); bit++ {
+			if mask[bit/8]<<(bit%8)&0x80 != 0 {
+				prefix[bit/8] |= packed[readBits/8] << (readBits % 8) & 0x80 >> (bit % 8)
+				readBits++
+			}
+		}
+		start := (readBits + 7) / 8
+		end := start + int(length) - len(common)
+		plain, packed = append(plain, packed[start:end]...), packed[end:]
+	}
+	return plain
+}
+
 // appendBlock takes the body of a block frame.
 func (tree *merkleTree) appendBlock(block []byte) {
 	version, block := block[0], block[1:]
 	_, positionBytes := binary.Uvarint(block)
 	entryCount := binary.BigEndian.Uint16(block[positionBytes:])
 	block = block[positionBytes+2:]
-	if version == compressedBlockVersion {
+	if version == zstdBlockVersion {
 		var err error
 		block, err = decoder.DecodeAll(block[8:8+binary.BigEndian.Uint32(block[4:])], nil)
 		exitOnError(err)
+	} else if version == bitPackedBlockVersion {
+		block = unpackEntries(block[8:], entryCount)
 	}
 	for ; entryCount > 0; entryCount-- {
 		length, lengthBytes := binary.Uvarint(block)
@@ -60,7 +87,7 @@ func (tree *merkleTree) appendBlock(block []byte) {
 func (tree *merkleTree) appendFile(path string) {
 	content, err := os.ReadFile(path)
 	exitOnError(err)
-	for len(content) > frameHeaderBytes && content[frameHeaderBytes] <= compressedBlockVersion {
+	for len(content) > frameHeaderBytes && content[frameHeaderBytes] <= bitPackedBlockVersion {
 		end := frameHeaderBytes + int(binary.BigEndian.Uint32(content))
 		if end > len(content) {
 			return

@@ -78,7 +78,7 @@ class AuditCommandTest {
     if (isBlockTorn) {
       try (FileChannel file =
           FileChannel.open(findSegmentFile(".partial"), StandardOpenOption.WRITE)) {
-        file.truncate(file.size() - 1_000);
+        file.truncate(file.size() - 100);
       }
     }
     assertThat(runOnLedger("audit").exitCode()).as("without a log").isEqualTo(1);

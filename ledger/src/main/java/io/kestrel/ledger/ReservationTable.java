@@ -5,8 +5,8 @@ import io.kestrel.protocol.transfer.Transfer;
 import java.util.UUID;
 
 /**
- * The open reservations, by the position of their entry. The rows form a heap in the order
- * of deadline and then position, so row 0 expires next, and a restored snapshot needs no sorting.
+ * The open reservations, by the position of their entry. The rows form a heap in the order of
+ * deadline and then position, so row 0 expires next, and a restored snapshot needs no sorting.
  */
 final class ReservationTable {
   static final int COLUMN_COUNT = 7;

@@ -56,7 +56,7 @@ class SaturatedDiskTest {
   }
 
   @Test
-  void logReadsCompressedRecordsFromMemoryFromSparseFilesAndInAReplay(@TempDir Path path) {
+  void logReadsRecordsFromMemoryFromSparseFilesAndInAReplay(@TempDir Path path) {
     recordWrites(100, 5);
     FileSystemDirectory directory = new FileSystemDirectory(path);
     List<byte[]> expected =
@@ -77,15 +77,14 @@ class SaturatedDiskTest {
       assertThat(replayed).containsExactlyElementsOf(expected);
       assertThat(addresses.stream().map(log::read)).containsExactlyElementsOf(expected);
     }
-    assertThat(directory.listFiles(".log")).hasSizeBetween(2, 3);
+    assertThat(directory.listFiles(".log")).hasSizeGreaterThan(2);
   }
 
   @Test
-  void executedEntriesAreStoredCompressed(@TempDir Path path) {
-    recordWrites(100, 5);
+  void executedEntriesAreStoredCompressedWithoutSaturation(@TempDir Path path) {
     FileSystemDirectory directory = new FileSystemDirectory(path);
     List<byte[]> expected =
-        IntStream.range(0, 5_000).mapToObj(_ -> createCompressibleBytes(100)).toList();
+        IntStream.range(0, 5_000).mapToObj(_ -> createCompressibleBytes(66)).toList();
     MerkleFrontier frontier = new MerkleFrontier();
     try (SegmentStore store = new SegmentStore(directory, SegmentLayout.DEFAULT, 0, threads)) {
       store.reset(frontier);
@@ -99,7 +98,7 @@ class SaturatedDiskTest {
           .isEqualTo(expected.toArray());
     }
     assertThat(directory.readFile(directory.listFiles(".partial").getFirst()))
-        .hasSizeLessThan(300_000);
+        .hasSizeLessThan(150_000);
   }
 
   private void recordWrites(int count, long durationMillis) {

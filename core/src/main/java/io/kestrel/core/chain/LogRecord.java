@@ -8,10 +8,15 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Hash;
+import java.util.function.Function;
 
 /** A record of the write-ahead log. */
 public sealed interface LogRecord extends Encodable {
   int VERSION = 1;
+
+  /** The version of a record with a batch. In version 1, its payload was not packed. */
+  int PACKED_VERSION = 2;
+
   int MAX_VOTE_STATE_BYTES = 1 << 20;
 
   /** The stored tag of a record. */
@@ -27,7 +32,8 @@ public sealed interface LogRecord extends Encodable {
   record ReceivedBatch(CertifiedBatch batch) implements LogRecord {
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(VERSION).writeEnum(Type.RECEIVED_BATCH).write(batch);
+      writer.writeByte(PACKED_VERSION).writeEnum(Type.RECEIVED_BATCH).write(batch.certificate());
+      PackedBatches.writeBatch(writer, batch.batch());
     }
   }
 
@@ -35,7 +41,8 @@ public sealed interface LogRecord extends Encodable {
   record ProposedBatch(Batch batch) implements LogRecord {
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(VERSION).writeEnum(Type.PROPOSED_BATCH).write(batch);
+      PackedBatches.writeBatch(
+          writer.writeByte(PACKED_VERSION).writeEnum(Type.PROPOSED_BATCH), batch);
     }
   }
 
@@ -65,10 +72,15 @@ public sealed interface LogRecord extends Encodable {
   }
 
   static LogRecord decode(ByteReader reader) {
-    reader.expectVersion("log record", VERSION);
+    Function<ByteReader, Batch> batchDecoder =
+        reader.readVersion("log record", PACKED_VERSION) == VERSION
+            ? Batch::decode
+            : PackedBatches::readBatch;
     return switch (reader.readEnum(Type.values())) {
-      case RECEIVED_BATCH -> new ReceivedBatch(CertifiedBatch.decode(reader));
-      case PROPOSED_BATCH -> new ProposedBatch(Batch.decode(reader));
+      case RECEIVED_BATCH ->
+          new ReceivedBatch(
+              new CertifiedBatch(Certificate.decode(reader), batchDecoder.apply(reader)));
+      case PROPOSED_BATCH -> new ProposedBatch(batchDecoder.apply(reader));
       case PROPOSAL_CERTIFICATE ->
           new ProposalCertificate(Hash.decode(reader), Certificate.decode(reader));
       case VOTE_STATE -> new VoteState(reader.readBytes(MAX_VOTE_STATE_BYTES));

@@ -17,7 +17,8 @@ public final class EntryBlock implements Encodable {
   public static final int MAX_DECOMPRESSED_BYTES = 1 << 20;
 
   private static final int PLAIN_VERSION = 1;
-  private static final int COMPRESSED_VERSION = 2;
+  private static final int ZSTANDARD_VERSION = 2;
+  private static final int BIT_PACKED_VERSION = 3;
 
   /** The version, the first position as a varint, and the count. */
   private static final int MAX_HEADER_BYTES = 1 + 9 + Short.BYTES;
@@ -29,6 +30,7 @@ public final class EntryBlock implements Encodable {
   private final int offset;
   private final int payloadOffset;
   private final int endOffset;
+  private final int version;
   private final long start;
   private final int entryCount;
   private final int plainBytes;
@@ -39,7 +41,7 @@ public final class EntryBlock implements Encodable {
   private EntryBlock(ByteReader reader) {
     buffer = reader.getBuffer();
     offset = reader.getOffset();
-    int version = reader.readVersion("segment block", COMPRESSED_VERSION);
+    version = reader.readVersion("segment block", BIT_PACKED_VERSION);
     start = reader.readVarLong();
     entryCount = reader.readShort();
     if (version == PLAIN_VERSION) {
@@ -78,6 +80,29 @@ public final class EntryBlock implements Encodable {
     return writer.writeByte(PLAIN_VERSION).writeVarLong(start).writeShort(entryCount);
   }
 
+  /**
+   * Writes a block of one or more entries, which each follow their length in {@code buffer} without
+   * gaps. It is bit-packed unless it is too large or does not shrink.
+   *
+   * @param plainOffset the offset of the first length
+   */
+  public static ByteWriter writeBitPacked(
+      ByteWriter writer, long start, byte[] buffer, int plainOffset, int[] offsets, int[] lengths) {
+    int entryCount = offsets.length;
+    int plainBytes = offsets[entryCount - 1] + lengths[entryCount - 1] - plainOffset;
+    BitPacking packing = BitPacking.analyzeRecords(buffer, offsets, lengths, entryCount);
+    int packedBytes = plainBytes - packing.computeSavedBytes(entryCount);
+    if (plainBytes > MAX_DECOMPRESSED_BYTES || !savesSpace(packedBytes, plainBytes)) {
+      return writePlainHeader(writer, start, entryCount).writeRaw(buffer, plainOffset, plainBytes);
+    }
+    writer.writeByte(BIT_PACKED_VERSION).writeVarLong(start).writeShort(entryCount);
+    writer.writeInt(plainBytes).writeInt(packedBytes).write(packing);
+    for (int index = 0; index < entryCount; index++) {
+      packing.packRecord(writer, buffer, offsets[index], lengths[index]);
+    }
+    return writer;
+  }
+
   /** Returns the compressed form, or this block if it is too large or does not shrink. */
   public EntryBlock compressEntries() {
     EntryBlock compressed =
@@ -89,7 +114,7 @@ public final class EntryBlock implements Encodable {
    * Returns a compressed block of entries that each follow their length, or null if they are too
    * large or do not shrink.
    */
-  public static @Nullable EntryBlock tryCompress(
+  private static @Nullable EntryBlock tryCompress(
       long start, int entryCount, byte[] buffer, int offset, int plainBytes) {
     if (plainBytes > MAX_DECOMPRESSED_BYTES) {
       return null;
@@ -100,7 +125,7 @@ public final class EntryBlock implements Encodable {
     }
     ByteWriter writer =
         new ByteWriter(MAX_HEADER_BYTES + COMPRESSION_HEADER_BYTES + compressed.length)
-            .writeByte(COMPRESSED_VERSION)
+            .writeByte(ZSTANDARD_VERSION)
             .writeVarLong(start)
             .writeShort(entryCount)
             .writeInt(plainBytes)
@@ -119,12 +144,40 @@ public final class EntryBlock implements Encodable {
       return plainEntries;
     }
     byte[] output = allocator.apply(plainBytes);
+    if (version == BIT_PACKED_VERSION) {
+      return unpackEntries(output);
+    }
     BlockCompression.decompressBytes(
         buffer, payloadOffset, endOffset - payloadOffset, output, plainBytes);
     ByteReader reader = new ByteReader(output, 0, plainBytes);
     PackedEntries entries = new PackedEntries(reader, entryCount);
     reader.expectEnd();
     return entries;
+  }
+
+  private PackedEntries unpackEntries(byte[] output) {
+    ByteReader reader = new ByteReader(buffer, payloadOffset, endOffset - payloadOffset);
+    BitPacking packing = BitPacking.decode(reader);
+    int[] offsets = new int[entryCount + 1];
+    for (int index = 0; index < entryCount; index++) {
+      int lengthOffset = reader.getOffset();
+      int length = packing.readLength(reader, plainBytes);
+      int entryOffset = offsets[index] + reader.getOffset() - lengthOffset;
+      offsets[index + 1] = entryOffset + length;
+      if (offsets[index + 1] > plainBytes) {
+        break;
+      }
+      for (int target = offsets[index]; target < entryOffset; target++) {
+        output[target] = buffer[lengthOffset++];
+      }
+      packing.unpackRecord(reader, output, entryOffset, length);
+    }
+    if (offsets[entryCount] != plainBytes) {
+      throw new DecodeException(
+          "the entries of a packed block differ from its decompressedBytes=" + plainBytes);
+    }
+    reader.expectEnd();
+    return new PackedEntries(output, offsets);
   }
 
   public boolean isCompressed() {

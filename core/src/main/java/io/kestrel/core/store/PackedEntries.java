@@ -34,6 +34,11 @@ public final class PackedEntries extends AbstractList<byte[]> implements RandomA
     }
   }
 
+  PackedEntries(byte[] buffer, int[] offsets) {
+    this.buffer = buffer;
+    this.offsets = offsets;
+  }
+
   /** Collects entries in a buffer, which the result shares. */
   public static final class Builder implements EntrySink {
     private final ByteWriter writer;

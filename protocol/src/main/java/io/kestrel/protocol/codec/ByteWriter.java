@@ -61,6 +61,13 @@ public final class ByteWriter {
     return this;
   }
 
+  /** Writes the first {@code count} of the 8 bytes of {@code value}. */
+  public ByteWriter writeHighBytes(long value, int count) {
+    writeLong(value);
+    size -= Long.BYTES - count;
+    return this;
+  }
+
   /** Writes the shortest LEB128 encoding of a non-negative {@code value}. */
   public ByteWriter writeVarLong(long value) {
     if (value < 0) {

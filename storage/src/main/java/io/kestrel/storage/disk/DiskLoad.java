@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 
 /**
  * Detects a disk whose bandwidth limits the replica, from the time that writing entries takes. The
- * stores compress only then, since it costs CPU time. Thread-safe. See journal/disk-bandwidth.md.
+ * log then writes no zeros to its new files. Thread-safe. See journal/disk-bandwidth.md.
  */
 public final class DiskLoad {
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -146,23 +146,19 @@ final class MemoryBlock implements MerkleFrontier.NodeListener {
   /**
    * Returns the positions {@code [rangeStart, rangeEnd)} in the encoding of a {@link StoredBlock}.
    */
-  Encodable createFrame(long rangeStart, long rangeEnd, boolean mayCompress) {
+  Encodable createFrame(long rangeStart, long rangeEnd) {
     if (encoding != null && rangeStart == start && rangeEnd == encoding.getEnd()) {
       return new StoredBlock(encoding, copyStoredNodes(rangeEnd));
     }
-    int offset = getEntryOffset(rangeStart);
-    int length = getEntryOffset(rangeEnd) - offset;
-    int count = (int) (rangeEnd - rangeStart);
-    EntryBlock compressed =
-        mayCompress
-            ? EntryBlock.tryCompress(rangeStart, count, entries.getBuffer(), offset, length)
-            : null;
-    if (compressed != null) {
-      return new StoredBlock(compressed, copyStoredNodes(rangeEnd));
+    int firstIndex = (int) (rangeStart - start);
+    int[] lengths = Arrays.copyOfRange(entryLengths, firstIndex, (int) (rangeEnd - start));
+    int[] offsets = new int[lengths.length];
+    for (int index = 0; index < offsets.length; index++) {
+      offsets[index] = entryOffsets[firstIndex + index + 1] - lengths[index];
     }
     return writer ->
-        EntryBlock.writePlainHeader(writer, rangeStart, count)
-            .writeRaw(entries.getBuffer(), offset, length)
+        EntryBlock.writeBitPacked(
+                writer, rangeStart, entries.getBuffer(), entryOffsets[firstIndex], offsets, lengths)
             .writeRaw(copyStoredNodes(rangeEnd));
   }
 

@@ -224,10 +224,7 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     return entries.build();
   }
 
-  /**
-   * Execution usually stores blocks uncompressed. Their first copy compresses them, and later ones
-   * keep that.
-   */
+  /** Blocks keep their encoding, except that the plain ones of earlier releases are compressed. */
   @Override
   public EntryBlocks readCompressedEntries(PositionRange range, int maxBytes) {
     List<EntryBlock> blocks = new ArrayList<>();

@@ -54,7 +54,7 @@ final class SegmentWriter implements AutoCloseable {
         break;
       }
       ranges.add(new BlockRange(block, Math.min(block.getEnd(), maxEnd)));
-      frames.add(block.createFrame(position, ranges.getLast().end(), diskLoad.isSaturated()));
+      frames.add(block.createFrame(position, ranges.getLast().end()));
       position = ranges.getLast().end();
       sizeBytes += Frames.HEADER_BYTES + block.getMaxEncodedBytes();
     }

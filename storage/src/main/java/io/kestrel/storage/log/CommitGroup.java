@@ -1,11 +1,10 @@
 package io.kestrel.storage.log;
 
-import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.storage.disk.Frames;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * Consecutive frames of one file that share one write and one sync.
@@ -30,7 +29,8 @@ record CommitGroup(long startAddress, ByteWriter frames, List<Runnable> callback
     int offset = (int) (address - startAddress);
     int bodyOffset = offset + Frames.HEADER_BYTES;
     byte[] buffer = frames.getBuffer();
-    ByteReader body = new ByteReader(buffer, bodyOffset, Frames.getBodyLength(buffer, offset));
-    return Objects.requireNonNull(RecordCodec.decodeRecord(FrameType.decode(body), body));
+    // The body starts with its FrameType.
+    return Arrays.copyOfRange(
+        buffer, bodyOffset + 1, bodyOffset + Frames.getBodyLength(buffer, offset));
   }
 }

@@ -6,7 +6,6 @@ import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.storage.disk.Directory;
-import io.kestrel.storage.disk.DiskLoad;
 import io.kestrel.storage.disk.Frames;
 import io.kestrel.storage.disk.StorageThreads;
 import io.kestrel.storage.disk.WriteQueue;
@@ -46,7 +45,6 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
 
   private final LogFiles files;
   private final LogWriter writer;
-  private final DiskLoad diskLoad;
   private final DurableAddressFile durableAddressFile;
   private final WriteQueue writeQueue;
   private final Executor replicaThread;
@@ -62,7 +60,6 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
   /** The groups that are not durable yet, oldest first. Only {@link #openGroup} still grows. */
   private final Deque<CommitGroup> pendingGroups = new ArrayDeque<>();
 
-  private final RecordCodec codec = new RecordCodec();
   private @Nullable CommitGroup openGroup;
 
   /** One group grows while the previous one is written, so two buffers alternate. */
@@ -101,7 +98,6 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
     durableAddressFile = new DurableAddressFile(parent);
     writeQueue = threads.createQueue("log");
     replicaThread = threads.replicaThread();
-    diskLoad = threads.diskLoad();
     rotationOffset = fileBytes - fileBytes / 16;
   }
 
@@ -136,7 +132,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
 
   @Override
   public long append(Encodable record) {
-    return appendFrame(body -> codec.encodeRecord(body, record, diskLoad.isSaturated()));
+    return appendFrame(body -> body.writeEnum(FrameType.RECORD).write(record));
   }
 
   private long appendFrame(Encodable body) {

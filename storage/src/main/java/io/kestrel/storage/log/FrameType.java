@@ -6,8 +6,7 @@ import io.kestrel.protocol.codec.ByteReader;
 enum FrameType {
   RECORD,
   SYNC_MARKER,
-  ACKNOWLEDGED_DAMAGE,
-  COMPRESSED_RECORD;
+  ACKNOWLEDGED_DAMAGE;
 
   static FrameType decode(ByteReader reader) {
     return reader.readEnum(values());

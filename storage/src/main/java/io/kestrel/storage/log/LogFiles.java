@@ -118,7 +118,9 @@ final class LogFiles {
       int offset = LogAddress.getFileOffset(address);
       ByteReader body =
           Frames.read(file, offset, FileLog.MAX_RECORD_BYTES + 1, header.getChecksumSeed(offset));
-      return body == null ? null : RecordCodec.decodeRecord(FrameType.decode(body), body);
+      return body == null || FrameType.decode(body) != FrameType.RECORD
+          ? null
+          : body.readRaw(body.getRemaining());
     }
   }
 

@@ -8,7 +8,6 @@ import io.kestrel.storage.disk.FileNames;
 import io.kestrel.storage.disk.Frames;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * One pass over the log at start. Unreadable bytes are damage if a later {@link SyncMarker} shows
@@ -137,11 +136,8 @@ public final class LogRecovery {
   }
 
   private void replayFrame(long address, ByteReader body) {
-    FrameType type = FrameType.decode(body);
-    switch (type) {
-      case RECORD, COMPRESSED_RECORD ->
-          visitor.visitRecord(
-              address, Objects.requireNonNull(RecordCodec.decodeRecord(type, body)));
+    switch (FrameType.decode(body)) {
+      case RECORD -> visitor.visitRecord(address, body.readRaw(body.getRemaining()));
       case ACKNOWLEDGED_DAMAGE -> acknowledgedRanges.add(DamagedRange.decode(body));
       case SYNC_MARKER -> {
         SyncMarker marker = SyncMarker.decode(body);

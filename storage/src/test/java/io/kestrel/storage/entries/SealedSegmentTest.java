@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -214,8 +215,13 @@ class SealedSegmentTest {
   void backfillStoresBlocksCompressedWhateverTheRequestsAlignment(
       @TempDir Path from, @TempDir Path to) {
     PositionRange range = LAYOUT.getSegmentRange(0);
+    List<byte[]> expected = new ArrayList<>(createEntries(range));
+    // With an entry below a word, a block is stored plain, as earlier releases stored all.
+    for (int index = 0; index < expected.size(); index += 1 << LAYOUT.blockLevel()) {
+      expected.set(index, new byte[1]);
+    }
     try (SegmentStore source = openStore(from, new MerkleFrontier())) {
-      createEntries(range).forEach(entry -> source.append(entry, 0, entry.length));
+      expected.forEach(entry -> source.append(entry, 0, entry.length));
       try (SegmentStore target = openStore(to, source.copyFrontier())) {
         for (PositionRange part : List.of(new PositionRange(0, 3), new PositionRange(3, 16))) {
           byte[] message = source.readCompressedEntries(part, Integer.MAX_VALUE).toBytes();
@@ -223,7 +229,7 @@ class SealedSegmentTest {
               part.start(), EntryBlocks.decode(new ByteReader(message), 16), _ -> {});
         }
         assertThat(target.readEntries(range, Integer.MAX_VALUE))
-            .containsExactlyElementsOf(createEntries(range));
+            .containsExactlyElementsOf(expected);
       }
     }
     String name = new SegmentFile(0, 16, null).getName();

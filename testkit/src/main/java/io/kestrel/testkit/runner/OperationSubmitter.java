@@ -51,14 +51,20 @@ final class OperationSubmitter {
 
   /** Converts the workload's {@code mass_expiry_at_s} to an instant. Precedes all submissions. */
   void setClock(RunClock clock) {
-    plan.workload().traffic().operations().massExpirySeconds()
+    plan.workload()
+        .traffic()
+        .operations()
+        .massExpirySeconds()
         .ifPresent(seconds -> commonDeadline = Instant.now().plus(clock.getTimeUntil(seconds)));
   }
 
   CompletableFuture<Outcome> submitTransfer(BankClient bank, TransferFields fields) {
     Transfer payment = fields.toTransfer();
     return switch (fields.kind()) {
-      case RESERVATION -> bank.createReservation(payment, commonDeadline != null ? commonDeadline : Instant.now().plus(RESERVATION_LIFETIME));
+      case RESERVATION ->
+          bank.createReservation(
+              payment,
+              commonDeadline != null ? commonDeadline : Instant.now().plus(RESERVATION_LIFETIME));
       case GROUP -> bank.submit(createGroup(bank, payment));
       default -> bank.submit(payment);
     };
@@ -68,7 +74,9 @@ final class OperationSubmitter {
   @Nullable CompletableFuture<?> answerAsPayee(TransferReceipt receipt) {
     double returnShare = plan.workload().traffic().operations().returnShare();
     ResultCode result = receipt.getResult();
-    if (result == ResultCode.RESERVED ? commonDeadline != null : result != ResultCode.OK || returnShare == 0) {
+    if (result == ResultCode.RESERVED
+        ? commonDeadline != null
+        : result != ResultCode.OK || returnShare == 0) {
       return null;
     }
     Transfer transfer = receipt.getTransfer();

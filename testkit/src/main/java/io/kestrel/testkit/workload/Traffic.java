@@ -44,7 +44,10 @@ public record Traffic(
    *     reservations stay unanswered until this common deadline
    */
   public record OperationShares(
-      double reservationShare, double groupShare, double returnShare, OptionalDouble massExpirySeconds) {}
+      double reservationShare,
+      double groupShare,
+      double returnShare,
+      OptionalDouble massExpirySeconds) {}
 
   /** A closed interval. */
   public record Range(double min, double max) {}

@@ -11,8 +11,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.OptionalDouble;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.SequencedMap;
 import java.util.function.ToDoubleFunction;
 import java.util.regex.Pattern;
@@ -241,7 +241,11 @@ public final class WorkloadParser {
                     BigDecimal.ONE.subtract(BigDecimal.valueOf(reservationShare)).doubleValue(),
                     0),
             table.getChild("return_share").getNumber(0, 1, 0),
-            table.getChild("mass_expiry_at_s").readOrDefault(OptionalDouble.empty(), time -> OptionalDouble.of(time.getNumber(0, MAX_SECONDS)))));
+            table
+                .getChild("mass_expiry_at_s")
+                .readOrDefault(
+                    OptionalDouble.empty(),
+                    time -> OptionalDouble.of(time.getNumber(0, MAX_SECONDS)))));
   }
 
   private static RateCurve parseRateCurve(TomlValue array) {

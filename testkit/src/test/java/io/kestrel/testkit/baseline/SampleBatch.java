@@ -1,6 +1,5 @@
 package io.kestrel.testkit.baseline;
 
-import io.kestrel.core.chain.LogRecord;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.WriteAheadLog;
 import io.kestrel.protocol.batch.Batch;
@@ -78,9 +77,8 @@ record SampleBatch(
             IntStream.range(0, quorumSize)
                 .mapToObj(index -> new VoterSignature(index, createSignature(random)))
                 .toList());
-    byte[] record =
-        new LogRecord.ReceivedBatch(new CertifiedBatch(new Certificate(0, signatures), batch))
-            .toBytes();
+    // Not packed as in a LogRecord, since the write-once store reads transfers in place.
+    byte[] record = new CertifiedBatch(new Certificate(0, signatures), batch).toBytes();
     List<byte[]> entries = new ArrayList<>();
     requests.forEach(
         request -> addEntries(entries, EntryOrigin.fromHeader(batch.getHeader()), request, random));

@@ -7,13 +7,10 @@ import static org.assertj.core.api.Assertions.contentOf;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.Outcome;
 import io.kestrel.consensus.AgreementEngines;
-import io.kestrel.core.store.EntryBlock;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.server.ReplicaDirectory;
 import io.kestrel.server.local.Polling;
 import io.kestrel.server.local.PortReservations;
-import io.kestrel.storage.FileStorage;
-import io.kestrel.storage.entries.SegmentLayout;
 import io.kestrel.testkit.network.ClientPool;
 import io.kestrel.testkit.network.LocalNetwork;
 import io.kestrel.testkit.network.LocalReplica;
@@ -26,7 +23,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,7 +30,6 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Gatherers;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,7 +105,7 @@ class JoinProcessTest {
       throws IOException, InterruptedException {
     LocalReplica leavingVoter = network.findReplicas(plan.getGenesisVoters()).getFirst();
     LocalReplica joiner = network.findReplicas(List.of(learner)).getFirst();
-    long historyBytes = measureCompressedBytes(leavingVoter);
+    long historyBytes = measureSegmentBytes(leavingVoter);
     Path configurationFile =
         new ReplicaDirectory(directory.resolve(learner.getName())).getConfigurationFile();
     String defaultConfiguration = Files.readString(configurationFile);
@@ -150,14 +145,5 @@ class JoinProcessTest {
   private static long measureSegmentBytes(LocalReplica replica) {
     File[] segments = replica.getDataDirectory().resolve("entries").toFile().listFiles();
     return segments == null ? 0 : Arrays.stream(segments).mapToLong(File::length).sum();
-  }
-
-  private static long measureCompressedBytes(LocalReplica replica) {
-    List<byte[]> entries = new ArrayList<>();
-    FileStorage.scanEntries(replica.getDataDirectory(), (_, entry) -> entries.add(entry));
-    return entries.stream()
-        .gather(Gatherers.windowFixed(1 << SegmentLayout.DEFAULT.blockLevel()))
-        .mapToLong(block -> EntryBlock.copyOf(0, block).compressEntries().getEncodedBytes())
-        .sum();
   }
 }
