@@ -28,7 +28,7 @@ public final class StateCapacity {
   private static final long DEFAULT_MAX_STATE_BYTES = 111 << 20;
 
   /** The part of the heap that does not count toward a larger state. */
-  private static final long RESERVED_HEAP_BYTES = 1_920 << 20;
+  private static final long RESERVED_HEAP_BYTES = 1_956 << 20;
 
   /** An account, a cap or an open reservation, with its share of the index. */
   private static final long ROW_BYTES = 60;

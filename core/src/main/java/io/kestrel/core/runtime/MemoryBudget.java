@@ -8,7 +8,7 @@ public record MemoryBudget(long maxHeapBytes) {
   /**
    * The ledger state, the limits that the protocol or the peak load set, and the young generation.
    */
-  private static final long FIXED_BYTES = 1_660L << 20;
+  private static final long FIXED_BYTES = 1_696L << 20;
 
   /** The sum of the scalable limits at their full size. */
   private static final long MAX_SCALABLE_BYTES = 700L << 20;

@@ -41,7 +41,7 @@ public interface Workers {
 
   /** Returns the largest heap of the process. The default is that of the server's JVM options. */
   default long getMaxHeapBytes() {
-    return 2_460L << 20;
+    return 2_496L << 20;
   }
 
   /**

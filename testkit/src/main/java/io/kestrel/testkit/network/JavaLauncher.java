@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 /** Builds the command line of a replica JVM, with this JVM's runtime and class path. */
 final class JavaLauncher {
   /** A replica's usual peak. With less memory for each, heaps start small and untouched. */
-  private static final long FULL_HEAP_RESIDENT_BYTES = 600L << 20;
+  private static final long FULL_HEAP_RESIDENT_BYTES = 700L << 20;
 
   private final List<String> command = new ArrayList<>();
 
