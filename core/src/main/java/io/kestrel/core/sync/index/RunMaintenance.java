@@ -20,8 +20,17 @@ import java.util.stream.Stream;
  * Has workers write, merge and delete the runs of the {@link IdStore}. Used on the replica thread.
  */
 public final class RunMaintenance {
-  /** All replicas merge the same runs at the same time, so each uses about a tenth of a core. */
-  private static final long STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MIN_STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MAX_STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /**
+   * All replicas merge the same runs at the same time, so each takes a twentieth of the time of a
+   * core and of the disk. A faster merge would delay the log's syncs.
+   */
+  private static final int DELAY_PER_STEP_DURATION = 19;
+
+  /** The delay also ends after this part of a range. A step merges four times as many rows. */
+  private static final int MAX_STEPS_PER_RANGE = 16;
 
   /** A run stays this long after its merge, and after its certificate's end, for peers that lag. */
   private static final long RETENTION_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -101,6 +110,8 @@ public final class RunMaintenance {
               "id_run_diverged", "%s differs from the certified run, and is built again", run);
     }
     isRunning = true;
+    long startNanos = environment.scheduler().getMonotonicNanos();
+    long dueLedgerSize = ledger.getSize() + store.getRangeEntryCount() / MAX_STEPS_PER_RANGE;
     environment
         .workers()
         .submit(
@@ -109,18 +120,30 @@ public final class RunMaintenance {
               refutedRuns.forEach(store::deleteRun);
               return store.runMaintenanceStep(mergeLimit, retainedRuns);
             },
-            this::finishStep);
+            remaining -> finishStep(remaining, startNanos, dueLedgerSize));
   }
 
-  private void finishStep(IdStore.Backlog remaining) {
+  private void finishStep(IdStore.Backlog remaining, long startNanos, long dueLedgerSize) {
     backlog = remaining;
+    long nowNanos = environment.scheduler().getMonotonicNanos();
+    long dueNanos = nowNanos + DELAY_PER_STEP_DURATION * (nowNanos - startNanos);
+    scheduleStep(Math.min(dueNanos, nowNanos + MAX_STEP_DELAY_NANOS), dueLedgerSize);
+  }
+
+  private void scheduleStep(long dueNanos, long dueLedgerSize) {
     environment
         .scheduler()
         .schedule(
-            remaining == IdStore.Backlog.OVERDUE ? 0 : STEP_DELAY_NANOS,
+            backlog == IdStore.Backlog.OVERDUE ? 0 : MIN_STEP_DELAY_NANOS,
             () -> {
-              isRunning = false;
-              startNextStep();
+              if (backlog == IdStore.Backlog.PENDING
+                  && environment.scheduler().getMonotonicNanos() < dueNanos
+                  && ledger.getSize() < dueLedgerSize) {
+                scheduleStep(dueNanos, dueLedgerSize);
+              } else {
+                isRunning = false;
+                startNextStep();
+              }
             });
   }
 
