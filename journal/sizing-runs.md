@@ -57,7 +57,7 @@ since both commits then fetched 20 million entries at 80 to 88 MB/s in alternati
 
 These ledgers have few epochs. With many, a joiner needs a [pin](../docs/state-transfer.md#starting-from-a-pin) to vote as soon.
 
-The [storage benchmarks](../docs/storage.md#measurements), on commit `253d7a0` and 4 cores, measure the stores alone. Look-ups begin with an empty page cache.
+The [storage benchmarks](figures-0.1.0.md#storage), on commit `253d7a0` and 4 cores, measure the stores alone. Look-ups begin with an empty page cache.
 
 | entries or IDs | 1 million | 10 million | 100 million | 302 million |
 | --- | --- | --- | --- | --- |

@@ -225,3 +225,4 @@ A model-run review read the modified tests from 83c5af03 to 1bdc3f13, and had wr
 Seeds 1087 and 1599 of `archive` reported a recorded ID as absent, in 2 of 600 seeds. Both keys marked the end of a reservation, in positions that a snapshot had skipped.
 Such a replica keeps only the keys that its own region's batches name. It reports no coverage for the end keys, and `SettlementLookups` refuses to read them, so no answer was wrong.
 `IndexChecker.checkResolvedIds` had asked for them under the coverage of the entry's bank. It now asks under their own coverage, as the product does. All other keys are checked as before.
+| `WithdrawalAfterUpgradeTest` | `withdrawalOfAHashFailsOnlyIfItHasExecuted` is deleted. The two tests before it make both of its checks. |

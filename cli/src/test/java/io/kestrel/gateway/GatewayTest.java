@@ -55,11 +55,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.platform.commons.support.ReflectionSupport;
 import tools.jackson.databind.JsonNode;
 
@@ -67,21 +64,19 @@ import tools.jackson.databind.JsonNode;
  * The gateway against two regions of real processes, and what a bank may read through it, the CLI
  * and the SDK. Most tests use bank 1's gateway; banks 2 and 3 have the data that it must not see.
  */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class GatewayTest {
+class GatewayTest extends GatewayTestBase {
   private static final String REGION = BankNetwork.FIRST_REGION;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final UUID FOREIGN_ID = new UUID(2, 2);
 
-  private Path directory;
-  private BankNetwork network;
-  private GatewayProcess gateway;
   private long foreignPosition;
 
+  GatewayTest() {
+    super(List.of(REGION, REGION, REGION, "lagos", REGION));
+  }
+
   @BeforeAll
-  void startNetwork(@TempDir Path temporaryDirectory) throws IOException, InterruptedException {
-    directory = temporaryDirectory;
-    network = new BankNetwork(directory, List.of(REGION, REGION, REGION, "lagos", REGION));
+  void payBetweenOtherBanks() {
     CommandResult payment =
         network.runAsBank(
             2,
@@ -95,14 +90,6 @@ class GatewayTest {
             "--amount=7",
             "--currency=EUR");
     foreignPosition = Json.parseLeniently(payment.output()).at("/transfer/position").longValue();
-    gateway = new GatewayProcess(network.getProfileFile(1));
-    gateway.waitUntilReady();
-  }
-
-  @AfterAll
-  void stopNetwork() {
-    gateway.close();
-    network.close();
   }
 
   @Test

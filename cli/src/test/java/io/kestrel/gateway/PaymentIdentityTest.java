@@ -21,34 +21,15 @@ import java.util.Locale;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A payment's identifiers across the gateway and the command line, on real processes. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class PaymentIdentityTest {
+class PaymentIdentityTest extends GatewayTestBase {
   private static final String SUBMIT =
       "transfer submit --from 100 --to 200 --amount 1 --currency EUR ";
 
-  private Path directory;
-  private BankNetwork network;
-  private GatewayProcess gateway;
-
-  @BeforeAll
-  void startNetwork(@TempDir Path temporaryDirectory) throws IOException, InterruptedException {
-    directory = temporaryDirectory;
-    network = new BankNetwork(directory, Collections.nCopies(3, BankNetwork.FIRST_REGION));
-    gateway = new GatewayProcess(network.getProfileFile(1));
-    gateway.waitUntilReady();
-  }
-
-  @AfterAll
-  void stopNetwork() {
-    gateway.close();
-    network.close();
+  PaymentIdentityTest() {
+    super(Collections.nCopies(3, BankNetwork.FIRST_REGION));
   }
 
   @Test

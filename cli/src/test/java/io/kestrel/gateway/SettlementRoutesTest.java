@@ -12,32 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Bank 1 uses its gateway, and bank 2 in another region the command line. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class SettlementRoutesTest {
-  private Path directory;
-  private BankNetwork network;
-  private GatewayProcess gateway;
-
-  @BeforeAll
-  void startNetwork(@TempDir Path temporaryDirectory) throws IOException, InterruptedException {
-    directory = temporaryDirectory;
-    network = new BankNetwork(directory, List.of(BankNetwork.FIRST_REGION, "lagos"));
-    gateway = new GatewayProcess(network.getProfileFile(1));
-    gateway.waitUntilReady();
-  }
-
-  @AfterAll
-  void stopNetwork() {
-    gateway.close();
-    network.close();
+class SettlementRoutesTest extends GatewayTestBase {
+  SettlementRoutesTest() {
+    super(List.of(BankNetwork.FIRST_REGION, "lagos"));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.kestrel.gateway;
 
+import static io.kestrel.cli.Version1Network.startWithRulesVersion1;
 import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,12 +8,8 @@ import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.training.EmbeddedNetwork;
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.gateway.GatewayProcess.Reply;
-import io.kestrel.protocol.genesis.Genesis;
-import io.kestrel.support.GenesisFile;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -42,7 +39,7 @@ class UetrOnlyResendTest {
   @BeforeAll
   void payAndMigrate(@TempDir Path directory) throws IOException {
     network = new EmbeddedNetwork(directory);
-    startWithRulesVersion1();
+    startWithRulesVersion1(network);
     profileFile =
         network.admitBank(
             1, "bank", "lagos", "--account=1", "--count=2", "--credit-limit=unlimited");
@@ -170,30 +167,6 @@ class UetrOnlyResendTest {
           200,
           newId.replace("-", ""));
     }
-  }
-
-  private void startWithRulesVersion1() throws IOException {
-    Path templateFile = network.getFile("template.toml");
-    List<String> names = List.of("lagos-1", "lagos-2", "lagos-3", "lagos-4");
-    List<Object> arguments =
-        new ArrayList<>(List.of("genesis", "--name=upgraded", "--output", templateFile));
-    arguments.add("--operator=" + network.createKey("operator"));
-    arguments.add("--operator=" + network.createKey("cosigner"));
-    names.forEach(name -> arguments.add(network.createReplica("lagos", name, "--first-voter")));
-    runCommand(arguments.toArray());
-    Genesis template = GenesisFile.read(templateFile);
-    GenesisFile.write(
-        network.getGenesisFile(),
-        new Genesis(
-            template.getBaseName(),
-            template.getSnapshotInterval(),
-            template.getOperators(),
-            template.getClusters()));
-    network.writeProfile("operator", "lagos", "state_file = 'operator.state'");
-    for (String name : names) {
-      network.startReplica(name);
-    }
-    runCommand(network.addProfile("status", "--wait=2m"));
   }
 
   private void assertCommand(String command, int expectedExitCode, String expectedText) {

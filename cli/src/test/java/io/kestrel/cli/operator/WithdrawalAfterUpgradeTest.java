@@ -1,5 +1,6 @@
 package io.kestrel.cli.operator;
 
+import static io.kestrel.cli.Version1Network.startWithRulesVersion1;
 import static io.kestrel.cli.operator.OperatorTestBase.assertFailure;
 import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,11 +17,8 @@ import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.KeyFiles;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
-import io.kestrel.protocol.genesis.Genesis;
-import io.kestrel.support.GenesisFile;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -87,32 +85,6 @@ class WithdrawalAfterUpgradeTest {
           "--sequence",
           command.sequence());
       assertFailure(1, "command_withdrawn", network.addProfile("proposal", "submit", pending));
-    }
-  }
-
-  @Test
-  void withdrawalOfAHashFailsOnlyIfItHasExecuted(@TempDir Path directory) throws IOException {
-    try (EmbeddedNetwork network = new EmbeddedNetwork(directory)) {
-      startWithRulesVersion1(network);
-      Path executed = createProposal(network, "executed");
-      runCommand(network.addProfile("proposal", "submit", executed));
-      network.runApprovedCommand("rules", "activate", 2);
-      String approval = "--sign-with=" + network.getFile("cosigner.key");
-      Hash hash = CommandProposal.read(executed).getCommand().computeHash();
-
-      assertFailure(
-          1,
-          "already_executed",
-          network.addProfile("proposal", "withdraw", hash, "--of-network", approval));
-
-      Command pending = CommandProposal.read(createProposal(network, "pending")).getCommand();
-      network.runApprovedCommand(
-          "proposal",
-          "withdraw",
-          pending.computeHash(),
-          "--of-network",
-          "--sequence",
-          pending.sequence());
     }
   }
 
@@ -196,29 +168,5 @@ class WithdrawalAfterUpgradeTest {
     Path file = network.getFile(name + ".proposal");
     network.runApprovedCommand("auditor", "add", network.createKey(name), "--propose", file);
     return file;
-  }
-
-  private static void startWithRulesVersion1(EmbeddedNetwork network) throws IOException {
-    Path templateFile = network.getFile("template.toml");
-    List<String> names = List.of("lagos-1", "lagos-2", "lagos-3", "lagos-4");
-    List<Object> arguments =
-        new ArrayList<>(List.of("genesis", "--name=upgraded", "--output", templateFile));
-    arguments.add("--operator=" + network.createKey("operator"));
-    arguments.add("--operator=" + network.createKey("cosigner"));
-    names.forEach(name -> arguments.add(network.createReplica("lagos", name, "--first-voter")));
-    runCommand(arguments.toArray());
-    Genesis template = GenesisFile.read(templateFile);
-    GenesisFile.write(
-        network.getGenesisFile(),
-        new Genesis(
-            template.getBaseName(),
-            template.getSnapshotInterval(),
-            template.getOperators(),
-            template.getClusters()));
-    network.writeProfile("operator", "lagos", "state_file = 'operator.state'");
-    for (String name : names) {
-      network.startReplica(name);
-    }
-    runCommand(network.addProfile("status", "--wait=2m"));
   }
 }
