@@ -11,3 +11,13 @@ A released replica already logs `no common protocol version`. A new one logs `pr
 The network paid in both mixed states, no process exited, and 10,220 calls showed no violation. The restart stopped receipts for 15.7 s, on 4 cores that another network and a test shared.
 
 With those cores to itself it took 13.1 s, of which about 4 s were the old replicas' attempts to hand over their roles. With `SIGKILL` it took 9.1 s. Each is one run, with seven JVMs starting together, and neither had a violation.
+
+**The release's procedure.** Three regions of four replicas of 0.3.0 shared 12 quiet cores, and took 15,000 transfers/s from 0.3.0's SDK, with retries and reads.
+We created the AOT cache, ran `ledger index`, restarted all replicas at once, and activated rules 4. The ledger had about 350,000 entries then.
+
+| signal | longest time without a receipt, by region |
+| --- | --- |
+| `SIGKILL`, the upgrade | 6.1, 6.1, 6.0 s |
+| `SIGTERM`, a further restart of 0.4.0 | 6.7, 6.8, 10.4 s |
+
+The million calls of that run had no violation. The JVMs took 3 to 4.4 s to serve, and electing leaders 1.5 s more. After `SIGTERM`, one region lost its quorum at once while other replicas waited 4 s for a successor, so the procedure names `SIGKILL`.
