@@ -167,7 +167,7 @@ export class Cluster {
       .flatMap((range) => verifyRange(checkpoint, range))
       .flatMap((range) => {
         const entry = decodeTransferEntry(range.entries[0]!);
-        return listRecordedKeys(entry).map((id) => ({ ...entry, id, checkpoint, range }));
+        return listRecordedKeys(entry).map((id) => ({ id, checkpoint, range, ...entry }));
       })
       .filter(({ bankId }) => bankId === this.key.bankId);
   }

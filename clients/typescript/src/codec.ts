@@ -25,26 +25,37 @@ export class ByteReader {
   }
 
   readRaw(length: number): Buffer {
+    return this.bytes.subarray(this.skipBytes(length), this.offset);
+  }
+
+  /** Returns the offset of the skipped bytes. */
+  skipBytes(length: number): number {
     const remaining = this.bytes.length - this.offset;
-    requireValid(length <= remaining, `field length=${length}, remaining bytes=${remaining}`);
+    if (length > remaining) {
+      throw new VerificationError(`field length=${length}, remaining bytes=${remaining}`);
+    }
     this.offset += length;
-    return this.bytes.subarray(this.offset - length, this.offset);
+    return this.offset - length;
+  }
+
+  readText(length: number, encoding: BufferEncoding): string {
+    return this.bytes.toString(encoding, this.skipBytes(length), this.offset);
   }
 
   readU8(): number {
-    return this.readRaw(1).readUInt8();
+    return this.bytes.readUInt8(this.skipBytes(1));
   }
 
   readU16(): number {
-    return this.readRaw(2).readUInt16BE();
+    return this.bytes.readUInt16BE(this.skipBytes(2));
   }
 
   readU32(): number {
-    return this.readRaw(4).readUInt32BE();
+    return this.bytes.readUInt32BE(this.skipBytes(4));
   }
 
   readU64(): bigint {
-    return this.readRaw(8).readBigUInt64BE();
+    return this.bytes.readBigUInt64BE(this.skipBytes(8));
   }
 
   readVarint(): bigint {
@@ -59,7 +70,7 @@ export class ByteReader {
   }
 
   readString(): string {
-    return this.readRaw(this.readU16()).toString();
+    return this.readText(this.readU16(), "utf8");
   }
 
   readList<T>(readElement: () => T): T[] {

@@ -1,4 +1,4 @@
-import { createHash, createPublicKey, sign, verify, type KeyObject } from "node:crypto";
+import { createPublicKey, hash, sign, verify, type KeyObject } from "node:crypto";
 
 /** The first byte of a hashed or signed message, which states its purpose. */
 export enum Domain {
@@ -23,7 +23,11 @@ export const KEY_BYTES = 32;
 export const SIGNATURE_BYTES = 64;
 
 export function computeHash(domain: Domain, ...parts: Buffer[]): Buffer {
-  return createHash("sha256").update(Buffer.of(domain)).update(Buffer.concat(parts)).digest();
+  // A digest that is returned as a Buffer has its own allocation, which costs more than the hash.
+  return Buffer.from(
+    hash("sha256", Buffer.concat([Buffer.of(domain), ...parts]), "binary"),
+    "binary",
+  );
 }
 
 /** Ed25519 signatures that are bound to one network. */

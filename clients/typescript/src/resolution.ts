@@ -57,7 +57,6 @@ export function resolveItem<Entry extends TransferEntry>(
     paths.flatMap(({ end, lastKey }) => (end === "claimed key" ? lastKey : [])),
   );
   const [id = item.id, alternateId] = missingKeys;
-  const next = { ...item, id, alternateId, hasDerivedId: alternateId !== undefined };
   if ([...missingKeys].some((key) => !absentKeys.has(key))) {
     return { status: "look up", keys: [...missingKeys] };
   }
@@ -70,7 +69,10 @@ export function resolveItem<Entry extends TransferEntry>(
   if (entry === undefined) {
     if (missingKeys.size > 0 && (hasOneUetr || entries.length === 0)) {
       // An interrupted file recorded a claim, but not the payment that it names.
-      return { status: "send", next };
+      return {
+        status: "send",
+        next: { ...item, id, alternateId, hasDerivedId: alternateId !== undefined },
+      };
     }
     const isUnusable = missingKeys.size === 0 && paths.some(({ end }) => end === "cycle");
     return entries[0] && !isUnusable

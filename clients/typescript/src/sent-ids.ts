@@ -1,4 +1,4 @@
-import { createHash } from "node:crypto";
+import { hash } from "node:crypto";
 import { homedir } from "node:os";
 import { join } from "node:path";
 import { Batcher } from "./batcher.js";
@@ -234,10 +234,7 @@ export class SentIds {
   }
 
   private computeKey(id: string): string {
-    return createHash("sha256")
-      .update(`${this.keyPrefix}-${id}`)
-      .digest("hex")
-      .slice(0, KEY_DIGITS);
+    return hash("sha256", `${this.keyPrefix}-${id}`).slice(0, KEY_DIGITS);
   }
 }
 

@@ -94,7 +94,14 @@ export function createItem(transfer: Transfer, kind = Kind.Payment): Item {
     }
   }
   return {
-    ...{ kind, id, alternateId, payerAccount, payeeAccount, amount, currency, reference },
+    kind,
+    id,
+    alternateId,
+    payerAccount,
+    payeeAccount,
+    amount,
+    currency,
+    reference,
     detailsHash: detailsHash && Buffer.concat([detailsHash]),
     ...(transfer.confirmNew === true && { confirmNew: true }),
     hasFileHash: false,
@@ -143,15 +150,10 @@ export function encodeItem(item: Item): Buffer {
 
 /** Reads an item of any kind, and skips the fields of its action. */
 export function readItem(reader: ByteReader): Item {
-  const readKey = () => reader.readRaw(ID_BYTES).toString("hex");
+  const readKey = () => reader.readText(ID_BYTES, "hex");
   const readI64 = () => BigInt.asIntN(64, reader.readU64());
-  const head = {
-    id: readKey(),
-    payerAccount: readI64(),
-    payeeAccount: readI64(),
-    amount: readI64(),
-    currency: reader.readRaw(3).toString(),
-  };
+  const [id, payerAccount, payeeAccount, amount] = [readKey(), readI64(), readI64(), readI64()];
+  const currency = reader.readText(3, "utf8");
   const marker = reader.readU8();
   const [kind, flags, referenceBytes]: [Kind, number, number] =
     marker === EXTENSION_MARKER
@@ -164,11 +166,23 @@ export function readItem(reader: ByteReader): Item {
   const alternateId = flags & Flag.AlternateId ? readKey() : undefined;
   const detailsHash = flags & Flag.DetailsHash ? reader.readRaw(HASH_BYTES) : undefined;
   const hasFileHash = (flags & Flag.FileHash) !== 0;
-  reader.readRaw(hasFileHash ? ID_BYTES : 0);
+  reader.skipBytes(hasFileHash ? ID_BYTES : 0);
   const reference = reader.readRaw(referenceBytes);
-  reader.readRaw(kind === Kind.Group ? reader.readU32() : ACTION_BYTES[kind]!);
+  reader.skipBytes(kind === Kind.Group ? reader.readU32() : ACTION_BYTES[kind]!);
   const hasDerivedId = (flags & Flag.DerivedId) !== 0;
-  return { ...head, kind, alternateId, detailsHash, reference, hasFileHash, hasDerivedId };
+  return {
+    kind,
+    id,
+    alternateId,
+    payerAccount,
+    payeeAccount,
+    amount,
+    currency,
+    reference,
+    detailsHash,
+    hasFileHash,
+    hasDerivedId,
+  };
 }
 
 /** The header has version 2 if the bank has migrated, and otherwise version 1. */
