@@ -75,21 +75,26 @@ final class AccountStatementCommand implements Callable<Integer> {
   }
 
   private void printLatestEntries(Verified<AccountStatement> answer) {
-    StatementView result = StatementView.create(answer);
+    output.printLazily(
+        () -> StatementView.create(answer),
+        () -> formatLatestEntries(answer.value()) + Staleness.formatWarning(answer));
+  }
+
+  private static String formatLatestEntries(AccountStatement statement) {
+    String currency = statement.currency();
     StatementTable table =
-        new StatementTable(result.accountId(), result.currency(), answer.value().openingBalance());
-    String text =
-        "Account %d, in %s: opening balance %s, closing balance %s%n%s%s"
-            .formatted(
-                result.accountId(),
-                result.currency(),
-                result.openingBalance(),
-                result.closingBalance(),
-                table.formatPage(answer.value().entries(), /* hasLaterPage= */ false),
-                result.hasEarlierEntries()
-                    ? "Earlier entries: --before " + result.firstPosition()
-                    : "");
-    output.print(result, text.stripTrailing() + Staleness.formatWarning(answer));
+        new StatementTable(statement.accountId(), currency, statement.openingBalance());
+    return "Account %d, in %s: opening balance %s, closing balance %s%n%s%s"
+        .formatted(
+            statement.accountId(),
+            currency,
+            Amounts.format(statement.openingBalance(), currency),
+            Amounts.format(statement.closingBalance(), currency),
+            table.formatPage(statement.entries(), /* hasLaterPage= */ false),
+            statement.hasEarlierEntries()
+                ? "Earlier entries: --before " + statement.getFirstPosition()
+                : "")
+        .stripTrailing();
   }
 
   /** Reads each page while it prints the one before. */
