@@ -29,6 +29,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The reads of banks, which see their own accounts, and of auditors, which see all. */
 public abstract sealed class AccountReader extends PrincipalClient
@@ -137,8 +138,8 @@ public abstract sealed class AccountReader extends PrincipalClient
   }
 
   /**
-   * Reads only a reservation's own entry, which is faster, and fails like {@link
-   * #getReservationStatus}.
+   * Reads only a reservation's own entry, which needs no round trip between regions. Fails like
+   * {@link #getReservationStatus}.
    */
   public final CompletableFuture<TransferReceipt> getReservation(long position) {
     return getReservation(position, 0);
@@ -149,15 +150,60 @@ public abstract sealed class AccountReader extends PrincipalClient
    * #checkPosition}.
    */
   public final CompletableFuture<TransferReceipt> getReservation(long position, int recoveryCount) {
+    return readTransferEntry(
+        position,
+        recoveryCount,
+        ResultCode.RESERVED,
+        () -> getReservationStatus(position).thenApply(status -> status.value().reservation()));
+  }
+
+  /**
+   * Reads only the entry of a transfer that moved money, such as the original of a return. That
+   * needs no round trip between regions. Fails like {@link #getReturnStatus} and {@link
+   * #checkPosition}.
+   */
+  public final CompletableFuture<TransferReceipt> getSettledTransfer(
+      long position, int recoveryCount) {
+    return readTransferEntry(
+        position,
+        recoveryCount,
+        ResultCode.OK,
+        () -> getReturnStatus(position).thenApply(status -> status.value().original()));
+  }
+
+  /**
+   * An entry never changes, so a prefix of any age proves it. If it is absent from that prefix, or
+   * lacks {@code expectedResult}, {@code currentRead} decides.
+   */
+  private CompletableFuture<TransferReceipt> readTransferEntry(
+      long position,
+      int recoveryCount,
+      ResultCode expectedResult,
+      Supplier<CompletableFuture<TransferReceipt>> currentRead) {
+    requirePosition("position", position);
     return checkPosition(position, recoveryCount)
-        .thenCompose(ignored -> getEntry(position))
+        .thenCompose(ignored -> findEntryInAnyPrefix(position))
         .thenCompose(
             entry ->
-                entry.value() instanceof TransferReceipt receipt
-                        && receipt.getResult() == ResultCode.RESERVED
+                entry.orElse(null) instanceof TransferReceipt receipt
+                        && receipt.getResult() == expectedResult
                     ? CompletableFuture.completedFuture(receipt)
-                    : getReservationStatus(position)
-                        .thenApply(status -> status.value().reservation()));
+                    : currentRead.get());
+  }
+
+  private CompletableFuture<Optional<EntryReceipt>> findEntryInAnyPrefix(long position) {
+    return runCall(
+            callContext ->
+                core.getReads()
+                    .readEntryWithinLimits(callContext, position)
+                    .thenCompose(answer -> core.saveStateBefore(callContext, answer)))
+        .thenApply(range -> Optional.of(range.value().get(0)))
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof KestrelException exception
+                        && exception.getCode() == ErrorCode.NOT_FOUND
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /**

@@ -117,10 +117,9 @@ record SettlementRoutes(
   private Response returnTransfer(HttpCall call) throws IOException, InterruptedException {
     Reply reply = readReply(call, List.of("transfer_id", "amount", "reference"));
     long position = call.getNumber("position");
-    awaitAnswer(bank.checkPosition(position, call.getRecoveryCount()));
     long amount =
         reply.parseAmount(
-            awaitAnswer(bank.getReturnStatus(position)).value().original().getTransfer());
+            awaitAnswer(bank.getSettledTransfer(position, call.getRecoveryCount())).getTransfer());
     return submissions.awaitOutcome(
         reply.id(),
         bank.returnTransfer(

@@ -66,9 +66,8 @@ public final class ReturnCommand {
     Submission startSubmission(ProfileConnection connection) {
       BankClient bank = connection.getBank();
       byte[] referenceBytes = PaymentIdOptions.encodeText("--reference", reference);
-      connection.await(bank.checkPosition(position, recoveries.getCount()));
       Transfer original =
-          connection.await(bank.getReturnStatus(position)).value().original().getTransfer();
+          connection.await(bank.getSettledTransfer(position, recoveries.getCount())).getTransfer();
       long minorUnits =
           amount == null ? original.amount() : Amounts.parse(amount, original.currency());
       UUID returnId = id.getOrCreateId(output);

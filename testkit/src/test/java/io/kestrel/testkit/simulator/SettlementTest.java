@@ -75,6 +75,43 @@ class SettlementTest {
   }
 
   @Test
+  void readsAReservationOrAPaymentWithinTheRegion() {
+    long reservationPosition = createReservation(700, 60).getPosition();
+    long paymentPosition =
+        assertResult(getBank(PAYER).submit(createPayment(100)), ResultCode.OK).getPosition();
+    BankClient payee = getBank(PAYEE);
+    await(payee.getLedgerHead());
+    long startNanos = simulation.getEvents().getNowNanos();
+
+    assertThat(await(payee.getReservation(reservationPosition)).getTransfer().amount())
+        .isEqualTo(700);
+    assertThat(await(payee.getSettledTransfer(paymentPosition, 0)).getTransfer().amount())
+        .isEqualTo(100);
+
+    assertThat(Duration.ofNanos(simulation.getEvents().getNowNanos() - startNanos))
+        .isLessThan(Duration.ofMillis(50));
+    assertFailure(payee.getSettledTransfer(reservationPosition, 0), ErrorCode.NOT_FOUND);
+    assertFailure(payee.getSettledTransfer(paymentPosition + 1_000, 0), ErrorCode.NOT_FOUND);
+    assertFailure(
+        getBank(THIRD).getSettledTransfer(paymentPosition, 0), ErrorCode.PERMISSION_DENIED);
+  }
+
+  @Test
+  void readsAReservationAsSoonAsAnyBankHasItsReceipt() {
+    for (int payerId : List.of(PAYER, PAYEE, THIRD)) {
+      int payeeId = payerId == THIRD ? PAYEE : THIRD;
+      Transfer payment =
+          new Transfer(
+              createId(), getAccount(payerId), getAccount(payeeId), 1, "EUR", NO_REFERENCE);
+      Outcome outcome = await(getBank(payerId).createReservation(payment, getTimeIn(60)));
+      long position = ((Outcome.Saved) outcome).receipt().getPosition();
+
+      assertThat(await(getBank(payeeId).getReservation(position)).getTransfer().id())
+          .isEqualTo(payment.id());
+    }
+  }
+
+  @Test
   void expiresAReservationWhileThePayersRegionIsDown() {
     TransferReceipt reservation = createReservation(700, 7);
     stopPayersRegion();

@@ -112,6 +112,18 @@ public final class LedgerReads {
   /** Does the same for the application, within the retry budget and the principal's quota. */
   public <T> CompletableFuture<Verified<T>> readWithinLimits(
       CallContext callContext, Function<Checkpoint, CompletableFuture<Verified<T>>> read) {
+    return applyLimits(callContext, () -> readLatest(callContext, read));
+  }
+
+  /** Reads one entry for the application, from a certified prefix of any age. */
+  public CompletableFuture<Verified<List<EntryReceipt>>> readEntryWithinLimits(
+      CallContext callContext, long position) {
+    return applyLimits(
+        callContext, () -> window.runRead(callContext, () -> readRange(callContext, position, 1)));
+  }
+
+  private <T> CompletableFuture<Verified<T>> applyLimits(
+      CallContext callContext, Supplier<CompletableFuture<Verified<T>>> read) {
     Principal principal = requireNonNull(callContext.getPrincipal());
     Failure quotaFailure = principal.findQuotaFailure(scheduler.getMonotonicNanos());
     if (quotaFailure != null) {
@@ -126,7 +138,7 @@ public final class LedgerReads {
                   + " ms; read less often, or use more connections"));
     }
     callContext.limitRetries(retryBudget);
-    return readLatest(callContext, read)
+    return read.get()
         .whenComplete(
             (answer, failure) -> {
               if (failure != null
