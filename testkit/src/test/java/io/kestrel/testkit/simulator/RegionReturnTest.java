@@ -15,6 +15,11 @@ import io.kestrel.testkit.byzantine.Liar;
 import io.kestrel.testkit.workload.Action.Behavior;
 import io.kestrel.testkit.workload.PacketConditions;
 import java.time.Duration;
+import io.kestrel.core.sync.message.SyncRequest;
+import io.kestrel.protocol.crypto.PublicKey;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.function.UnaryOperator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -160,6 +165,53 @@ class RegionReturnTest extends MembershipScenario {
     simulation.getLinks().setPacketConditions(PacketConditions.REFERENCE.withCapacity(5));
 
     assertLeaderStaysDespiteLateChunks(leaderDelayMillis);
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {SyncResponse.Chunk.class, SyncResponse.class})
+  void leaderInstallsItsFollowersSnapshotIfItsOwnSourceIsSlow(Class<?> delayedType) {
+    createNetwork(settings -> settings.withSnapshotInterval(SNAPSHOT_INTERVAL), 4, 4, 4);
+    simulation.start();
+    runAbsence(Duration.ofSeconds(70), isolateRegion());
+    SimulatedReplica leader = getLeader(SAO_PAULO);
+    interceptor.setRule(
+        transmission -> {
+          boolean isDelayed =
+              transmission.receiver().equals(leader.getMember().identityKey())
+                  && transmission.sender().getClusterId() != SAO_PAULO
+                  && delayedType.isInstance(transmission.getMessage());
+          transmission.deliverAfter(isDelayed ? Duration.ofSeconds(3).toNanos() : 0);
+        });
+
+    assertOwnReceiptWithin(Duration.ofSeconds(5));
+
+    assertThat(getEventCount("snapshot_installed")).isGreaterThanOrEqualTo(4);
+    assertThat(getEventCount("view_changed")).isZero();
+  }
+
+  @Test
+  void searchesAfterAStallOfTheNetworkPollEveryVoterAboutEquallyOften() {
+    createNetwork(UnaryOperator.identity(), 13, 13, 13);
+    simulation.start().runFor(Duration.ofSeconds(2));
+    Map<PublicKey, Set<SimulatedReplica>> pollersByVoter = new HashMap<>();
+    interceptor.setRule(
+        transmission -> {
+          if (transmission.getMessage() instanceof SyncRequest.GetOffer
+              && simulation.getReplicas(transmission.sender().getClusterId()).stream()
+                  .noneMatch(
+                      local -> local.getMember().identityKey().equals(transmission.receiver()))) {
+            pollersByVoter
+                .computeIfAbsent(transmission.receiver(), _ -> new HashSet<>())
+                .add(transmission.sender());
+          }
+          transmission.deliver();
+        });
+    var _ = simulation.getLinks().cutLinks((from, to) -> !from.region().equals(to.region()));
+
+    runUntil("78 polls", () -> pollersByVoter.values().stream().mapToInt(Set::size).sum() >= 78);
+
+    // Each poller of another region costs the voter a TLS handshake.
+    assertThat(pollersByVoter.values()).allMatch(pollers -> pollers.size() <= 6);
   }
 
   private void assertLeaderStaysDespiteLateChunks(int leaderDelayMillis) {

@@ -144,6 +144,10 @@ public final class CatchUp {
       startDownload(certified);
     }
     if (download != null && download.getManifest().equals(certified.manifest())) {
+      if (!hasLocalPeer(downloadSigners) && hasLocalPeer(certified.signers())) {
+        // The peers that have installed it would otherwise wait for a leader's remote requests.
+        startDownload(certified);
+      }
       downloadSigners = certified.signers();
     }
     if (newestCertified == null
@@ -151,6 +155,10 @@ public final class CatchUp {
       newestCertified = certified;
     }
     advanceDownload();
+  }
+
+  private boolean hasLocalPeer(List<PublicKey> signers) {
+    return signers.stream().anyMatch(directory::isLocalPeer);
   }
 
   /** The signers of the newest snapshot may have been destroyed with its only copies. */

@@ -171,18 +171,30 @@ public final class SnapshotLocator {
     if (!remoteClusterIds.isEmpty() && !(ownClusterListed && ownClusterOnly)) {
       List<Integer> polledIds =
           expectsDownload ? limitVoterCount(remoteClusterIds) : remoteClusterIds;
-      pollCluster(selectInRotation(polledIds, roundIndex), roundIndex / polledIds.size());
+      // Replicas that stall together start their rotations at different clusters and voters.
+      int clusterOffset = expectsDownload ? 0 : settings.clusterId();
+      int voterOffset =
+          directory.getVoters(settings.clusterId()).indexOf(directory.getIdentityKey());
+      pollCluster(
+          selectInRotation(polledIds, clusterOffset + roundIndex),
+          voterOffset + roundIndex / polledIds.size());
     }
   }
 
-  /** Returns the shortest prefix that has {@link #MAX_SOURCE_VOTER_COUNT} voters, or else all. */
+  /**
+   * Returns the fewest clusters after the own one that have {@link #MAX_SOURCE_VOTER_COUNT} voters,
+   * or else all. All clusters search after a stall of the network, and must not share their sources.
+   */
   private List<Integer> limitVoterCount(List<Integer> clusterIds) {
-    int clusterCount = 0;
+    int firstIndex = (int) clusterIds.stream().filter(id -> id < settings.clusterId()).count();
+    Set<Integer> selectedIds = new HashSet<>();
     int voterCount = 0;
-    while (clusterCount < clusterIds.size() && voterCount < MAX_SOURCE_VOTER_COUNT) {
-      voterCount += getNewestConfiguration(clusterIds.get(clusterCount++)).voters().size();
+    while (selectedIds.size() < clusterIds.size() && voterCount < MAX_SOURCE_VOTER_COUNT) {
+      int clusterId = selectInRotation(clusterIds, firstIndex + selectedIds.size());
+      selectedIds.add(clusterId);
+      voterCount += getNewestConfiguration(clusterId).voters().size();
     }
-    return clusterIds.subList(0, clusterCount);
+    return clusterIds.stream().filter(selectedIds::contains).toList();
   }
 
   /** A member's links carry agreement, and must not pass through a bootstrap address's proxy. */
