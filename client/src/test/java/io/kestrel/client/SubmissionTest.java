@@ -97,7 +97,7 @@ class SubmissionTest extends ScriptedTestBase {
           frame ->
               frame.hasState()
                   ? frame.toBuilder()
-                      .setState(frame.getState().toBuilder().setBatchIntervalMillis(100))
+                      .setState(frame.getState().toBuilder().setLingerMillis(50))
                       .build()
                   : frame);
     }
@@ -108,7 +108,7 @@ class SubmissionTest extends ScriptedTestBase {
   }
 
   @Test
-  void limitsTheExtraLingerThatTheClusterAdvertises() {
+  void limitsTheLingerThatTheClusterAdvertises() {
     RegionConnection connection = openConnection(createBuilder());
     BankClient bank = openActiveBank(connection);
     for (var voter : getHome().getVoters()) {
@@ -116,7 +116,7 @@ class SubmissionTest extends ScriptedTestBase {
           frame ->
               frame.hasState()
                   ? frame.toBuilder()
-                      .setState(frame.getState().toBuilder().setExtraLingerMillis(60_000))
+                      .setState(frame.getState().toBuilder().setLingerMillis(60_000))
                       .build()
                   : frame);
     }

@@ -42,12 +42,13 @@ public final class RequestRouter {
   private final BundleQueue relayQueue;
   private final BundleQueue uncheckedQueue;
 
-  /** {@code pacedIntervalNanos} gives the current time between batches. */
+  /** The suppliers give the time between batches, and the time for three bundles to the leader. */
   public RequestRouter(
       PeerDirectory directory,
       LeaderLocator leaderLocator,
       CheckerSelection checkers,
       LongSupplier pacedIntervalNanos,
+      LongSupplier requestIntervalNanos,
       ReplicaSettings settings,
       Network network,
       Scheduler scheduler) {
@@ -63,7 +64,7 @@ public final class RequestRouter {
     uncheckedQueue =
         new BundleQueue(
             scheduler,
-            relayIntervalNanos,
+            () -> requestIntervalNanos.getAsLong() / 3,
             requests -> sendFirstTime(requests, /* checked= */ false));
   }
 

@@ -36,8 +36,8 @@ public final class BatchPacer {
 
   /** Takes the median of the voters' CPU pressures, once a second. */
   public void recordCpuPressure(long medianPercent) {
-    long limitedPercent = Math.min(medianPercent, 2L * MAX_STRETCH * FLOOR_PRESSURE_PERCENT);
-    pressurePercent = (pressurePercent + limitedPercent) / 2;
+    long maxPercent = 2 * FLOOR_PRESSURE_PERCENT * getMaxIntervalNanos() / configuredIntervalNanos;
+    pressurePercent = (pressurePercent + Math.min(medianPercent, maxPercent)) / 2;
   }
 
   public long getEventLoopLagNanos() {
@@ -49,14 +49,15 @@ public final class BatchPacer {
     return Math.max(configuredIntervalNanos, directory.scaleInterval(configuredIntervalNanos) / 2);
   }
 
+  /** Each millisecond costs a transfer the same in any network, so only the limits depend on it. */
   public long getIntervalNanos() {
-    long baseNanos = getBaseIntervalNanos();
-    // Each millisecond costs a transfer the same in any network, so the slope ignores the floor.
-    long stretchNanos =
-        configuredIntervalNanos
-            * (pressurePercent - FLOOR_PRESSURE_PERCENT)
-            / FLOOR_PRESSURE_PERCENT;
-    return Math.clamp(baseNanos + stretchNanos, baseNanos, getMaxIntervalNanos());
+    long pacedNanos = configuredIntervalNanos * pressurePercent / FLOOR_PRESSURE_PERCENT;
+    return Math.clamp(pacedNanos, getBaseIntervalNanos(), getMaxIntervalNanos());
+  }
+
+  /** Paces clients and bundles, whose cost does not grow with the network as a batch's does. */
+  public long getRequestIntervalNanos() {
+    return configuredIntervalNanos * getIntervalNanos() / getBaseIntervalNanos();
   }
 
   /**

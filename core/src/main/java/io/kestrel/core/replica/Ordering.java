@@ -198,6 +198,7 @@ final class Ordering {
             this::findLeader,
             checkers,
             pacer::getIntervalNanos,
+            pacer::getRequestIntervalNanos,
             settings,
             environment.network(),
             environment.scheduler());

@@ -523,6 +523,7 @@ class RequestPoolTest {
                 () -> leader,
                 new CheckerSelection(harness.chains, directory, settings, workers),
                 settings::batchIntervalNanos,
+                settings::batchIntervalNanos,
                 settings,
                 new RecordingNetwork(),
                 scheduler),

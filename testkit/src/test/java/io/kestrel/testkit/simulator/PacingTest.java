@@ -3,6 +3,7 @@ package io.kestrel.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -84,13 +85,23 @@ class PacingTest {
   }
 
   @Test
-  void pressureAddsTheSameTimeToTheHigherFloorOfALargeNetwork() {
+  void pressureGivesALargeNetworkTheSameIntervalAboveItsHigherFloor() {
     simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4, 4, 4, 4, 4, 4, 4, 4)).start();
     simulation.getBanks().startTraffic(100);
     simulation.getReplicas().forEach(replica -> replica.setCpuPressurePercent(60));
 
-    // The floor of 30 ms grows by 40 ms, as that of 20 ms does.
-    assertThat(measureBatchesPerSecond(0)).isBetween(14L, 15L);
+    // The floor is 30 ms, and the interval 60 ms.
+    assertThat(measureBatchesPerSecond(0)).isBetween(16L, 17L);
+  }
+
+  @Test
+  void lingerDoesNotGrowWithTheFloorOfALargeNetwork() {
+    int[] voterCounts = new int[15];
+    Arrays.fill(voterCounts, 4);
+    simulation = new Simulation(SimulationSettings.create(1, voterCounts)).start();
+
+    // Half the floor of 50 ms would allow 40 requests.
+    assertThat(measureRequestsPerSecond(2)).isGreaterThan(60);
   }
 
   /** First lets the interval settle. */

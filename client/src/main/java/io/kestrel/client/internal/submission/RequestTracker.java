@@ -1,5 +1,6 @@
 package io.kestrel.client.internal.submission;
 
+import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.internal.StatisticsCollector;
 import io.kestrel.client.internal.session.CallFailedException;
@@ -235,7 +236,7 @@ public final class RequestTracker {
             ? 0
             : TimeUnit.MILLISECONDS.toNanos(
                 home.computeLowerBound(
-                    state -> state.getBatchIntervalMillis() / 2L + state.getExtraLingerMillis()));
+                    ReplicaState::getLingerMillis));
     if (home == null || requests.isEmpty()) {
       return;
     }

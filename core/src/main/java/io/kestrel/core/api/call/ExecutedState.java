@@ -143,7 +143,7 @@ public final class ExecutedState {
             .setMoveCount(ledger.getMoveCount())
             .setDraining(draining)
             .setBatchIntervalMillis((int) TimeUnit.NANOSECONDS.toMillis(pacer.getIntervalNanos()))
-            .setExtraLingerMillis((int) TimeUnit.NANOSECONDS.toMillis(computeExtraLingerNanos()))
+            .setLingerMillis((int) TimeUnit.NANOSECONDS.toMillis(computeLingerNanos()))
             .setExtraDelayMillis(
                 (int) TimeUnit.NANOSECONDS.toMillis(availability.getExtraDelayNanos()))
             .setLedgerSize(getSize())
@@ -161,12 +161,13 @@ public final class ExecutedState {
    * Another region's transfer waits for its own batch and then for a cut. The coordinator's batch
    * is the cut, so its banks can linger for an interval more, and still get their receipts first.
    */
-  private long computeExtraLingerNanos() {
+  private long computeLingerNanos() {
     Topology topology = ledger.getTopology();
     boolean coordinatesOthers =
         topology.clusterIds().size() > 1
             && MergeRules.getCoordinatorId(topology, executor.getExecutedCut().term())
                 == getClusterId();
-    return coordinatesOthers ? pacer.getIntervalNanos() - pacer.getBaseIntervalNanos() : 0;
+    long stretchNanos = pacer.getIntervalNanos() - pacer.getBaseIntervalNanos();
+    return pacer.getRequestIntervalNanos() / 2 + (coordinatesOthers ? stretchNanos : 0);
   }
 }
