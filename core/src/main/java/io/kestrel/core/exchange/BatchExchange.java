@@ -121,6 +121,11 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
         .anyMatch(follower -> follower.getRepairer().isBehindPrunedLog());
   }
 
+  /** Returns whether peers claim to be seconds ahead of this replica on any chain. */
+  public boolean isCatchingUp() {
+    return followers.values().stream().anyMatch(follower -> follower.getRepairer().isCatchingUp());
+  }
+
   /** Returns when a new batch of a chain last arrived, proved or not. */
   public long getLastDeliveryNanos(int clusterId) {
     return getFollower(clusterId).getLastDeliveryNanos();

@@ -220,6 +220,7 @@ public final class StateSync implements ExecutionListener {
             directory,
             () -> ledger.findMember(settings.clusterId(), identityKey) != null,
             exchange::isBehindPrunedLog,
+            exchange::isCatchingUp,
             executor::isOwnChainOverdue,
             ledger);
     locator =

@@ -6,6 +6,7 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Signer;
+import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.sync.index.IndexState;
 import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.protocol.genesis.SnapshotInterval;
@@ -212,6 +213,24 @@ class RegionReturnTest extends MembershipScenario {
 
     // Each poller of another region costs the voter a TLS handshake.
     assertThat(pollersByVoter.values()).allMatch(pollers -> pollers.size() <= 6);
+  }
+
+  @Test
+  void changeOfCoordinatorOpensNoConnectionForASnapshot() {
+    startNetwork(4, 4, 4, 4, 4);
+    simulation.runFor(Duration.ofSeconds(2));
+    Set<Topic> topics = new HashSet<>();
+    interceptor.setRule(
+        transmission -> {
+          topics.add(transmission.topic());
+          transmission.deliver();
+        });
+
+    simulation.getReplicas(FRANKFURT).forEach(SimulatedReplica::losePower);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(getEventCount("term_changed")).isPositive();
+    assertThat(topics).containsExactly(Topic.SYNC);
   }
 
   private void assertLeaderStaysDespiteLateChunks(int leaderDelayMillis) {

@@ -45,6 +45,7 @@ public final class CatchUp {
   private final PeerDirectory directory;
   private final BooleanSupplier isMember;
   private final BooleanSupplier isBehindPrunedLog;
+  private final BooleanSupplier arePeersAhead;
   private final BooleanSupplier isOwnChainOverdue;
   private final Ledger ledger;
   private boolean recoveringFromStall;
@@ -69,6 +70,7 @@ public final class CatchUp {
    *
    * @param isMember whether the executed ledger lists this replica
    * @param isBehindPrunedLog whether a peer claims to have pruned batches that this replica needs
+   * @param arePeersAhead whether peers claim to be seconds ahead on any chain
    * @param isOwnChainOverdue whether a certified batch of the own chain has long been unexecuted
    */
   public CatchUp(
@@ -78,6 +80,7 @@ public final class CatchUp {
       PeerDirectory directory,
       BooleanSupplier isMember,
       BooleanSupplier isBehindPrunedLog,
+      BooleanSupplier arePeersAhead,
       BooleanSupplier isOwnChainOverdue,
       Ledger ledger) {
     this.restorer = restorer;
@@ -86,6 +89,7 @@ public final class CatchUp {
     this.directory = directory;
     this.isMember = isMember;
     this.isBehindPrunedLog = isBehindPrunedLog;
+    this.arePeersAhead = arePeersAhead;
     this.isOwnChainOverdue = isOwnChainOverdue;
     this.ledger = ledger;
   }
@@ -122,8 +126,9 @@ public final class CatchUp {
       return;
     }
     detectStalledDownload(locator);
-    // Either shows that the other regions are reachable again.
-    boolean isReconnected = !isSnapshotNeeded() || isBehindPrunedLog.getAsBoolean();
+    // Either shows that the other regions are reachable again, and have not stalled too.
+    boolean isReconnected =
+        (!isSnapshotNeeded() && arePeersAhead.getAsBoolean()) || isBehindPrunedLog.getAsBoolean();
     boolean expectsDownload =
         isReconnected && !isFetchingSnapshot() && earlyRoundCount < MAX_EARLY_ROUND_COUNT;
     earlyRoundCount += expectsDownload ? 1 : 0;
