@@ -441,6 +441,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [While chain time was ahead, the backup of a replica that had left counted as current](bugs/stale-backup-after-fast-clocks.md)
 - [With a custom store, a restarted client refused an ID that it had settled](bugs/custom-store-forgets-ids.md)
 - [With no genesis region left, no region could be added](bugs/region-add-without-genesis.md)
+- [After a stall, all replicas dialed the same voters](bugs/snapshot-polls-share-targets.md)
 - [A change of leader moved a pinned relay](bugs/pin-lost-with-leader.md)
 - [A replica among 1,000 did not start with 20,000 open files](bugs/clients-take-peers-files.md)
 - [Withholding voters stopped receipts for seconds](bugs/withholding-source-blocks-repair.md)

@@ -226,3 +226,9 @@ Seeds 1087 and 1599 of `archive` reported a recorded ID as absent, in 2 of 600 s
 Such a replica keeps only the keys that its own region's batches name. It reports no coverage for the end keys, and `SettlementLookups` refuses to read them, so no answer was wrong.
 `IndexChecker.checkResolvedIds` had asked for them under the coverage of the entry's bank. It now asks under their own coverage, as the product does. All other keys are checked as before.
 | `WithdrawalAfterUpgradeTest` | `withdrawalOfAHashFailsOnlyIfItHasExecuted` is deleted. The two tests before it make both of its checks. |
+
+
+## The interval of a large network
+
+The pacer no longer adds its stretch to a large network's floor, so `PacingTest` expects an interval of 60 ms instead of 70 for ten regions at a pressure of 0.6. Its range is as narrow as before.
+Two cases of `SubmissionTest` advertise the same lingers through `linger_millis`, which replaced `extra_linger_millis`.

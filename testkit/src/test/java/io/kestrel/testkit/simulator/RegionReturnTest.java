@@ -8,7 +8,9 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.Signer;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.sync.index.IndexState;
+import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
+import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.transfer.Transfer;
@@ -16,15 +18,13 @@ import io.kestrel.testkit.byzantine.Liar;
 import io.kestrel.testkit.workload.Action.Behavior;
 import io.kestrel.testkit.workload.PacketConditions;
 import java.time.Duration;
-import io.kestrel.core.sync.message.SyncRequest;
-import io.kestrel.protocol.crypto.PublicKey;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.function.UnaryOperator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -216,8 +216,8 @@ class RegionReturnTest extends MembershipScenario {
   }
 
   @Test
-  void changeOfCoordinatorOpensNoConnectionForASnapshot() {
-    startNetwork(4, 4, 4, 4, 4);
+  void endOfAStallOfTheNetworkOpensNoConnectionForASnapshot() {
+    startNetwork(4, 4, 4);
     simulation.runFor(Duration.ofSeconds(2));
     Set<Topic> topics = new HashSet<>();
     interceptor.setRule(
@@ -226,10 +226,13 @@ class RegionReturnTest extends MembershipScenario {
           transmission.deliver();
         });
 
-    simulation.getReplicas(FRANKFURT).forEach(SimulatedReplica::losePower);
-    simulation.runFor(Duration.ofSeconds(5));
+    Cancellable fault =
+        simulation.getLinks().cutLinks((from, to) -> !from.region().equals(to.region()));
+    simulation.runFor(Duration.ofSeconds(4));
+    fault.cancel();
+    saveTransfer(SAO_PAULO);
+    simulation.runFor(Duration.ofSeconds(1));
 
-    assertThat(getEventCount("term_changed")).isPositive();
     assertThat(topics).containsExactly(Topic.SYNC);
   }
 

@@ -1,6 +1,5 @@
 package io.kestrel.client.internal.submission;
 
-import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.internal.StatisticsCollector;
 import io.kestrel.client.internal.session.CallFailedException;
@@ -10,6 +9,7 @@ import io.kestrel.client.internal.session.Principal;
 import io.kestrel.client.internal.session.ReplicaLink;
 import io.kestrel.client.internal.session.Router;
 import io.kestrel.protocol.api.Failure;
+import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -234,9 +234,7 @@ public final class RequestTracker {
     advisedLingerNanos =
         home == null
             ? 0
-            : TimeUnit.MILLISECONDS.toNanos(
-                home.computeLowerBound(
-                    ReplicaState::getLingerMillis));
+            : TimeUnit.MILLISECONDS.toNanos(home.computeLowerBound(ReplicaState::getLingerMillis));
     if (home == null || requests.isEmpty()) {
       return;
     }

@@ -183,7 +183,8 @@ public final class SnapshotLocator {
 
   /**
    * Returns the fewest clusters after the own one that have {@link #MAX_SOURCE_VOTER_COUNT} voters,
-   * or else all. All clusters search after a stall of the network, and must not share their sources.
+   * or else all. All clusters search after a stall of the network, and must not share their
+   * sources.
    */
   private List<Integer> limitVoterCount(List<Integer> clusterIds) {
     int firstIndex = (int) clusterIds.stream().filter(id -> id < settings.clusterId()).count();
