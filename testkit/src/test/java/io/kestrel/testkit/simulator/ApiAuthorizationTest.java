@@ -9,6 +9,7 @@ import io.kestrel.protocol.api.GetBalances;
 import io.kestrel.protocol.api.ListRegistry;
 import io.kestrel.protocol.api.Role;
 import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.command.AccountState;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;
@@ -135,6 +136,22 @@ final class ApiAuthorizationTest extends ApiScenario {
                 .values())
         .singleElement()
         .matches(entry -> ((CommandEntry) entry).result() == ResultCode.CREDIT_LIMIT_BELOW_DEBT);
+  }
+
+  @Test
+  void checkOfAClosureRevealsNoBalance() {
+    settleTransfer(createTransfer(1, 50));
+    FrameClient operator = connect(HOME, 1).authenticateOperator();
+    List<Operation> closure =
+        List.of(new RegistryOperation.SetAccountState(1, AccountState.CLOSED));
+
+    assertThat(operator.makeCall(createCommandCall(closure, true)).hasAcknowledgement()).isTrue();
+    assertThat(
+            operator
+                .verifyEntries(operator.makeCall(createCommandCall(closure, false)).getEntries())
+                .values())
+        .singleElement()
+        .matches(entry -> ((CommandEntry) entry).result() == ResultCode.ACCOUNT_NOT_EMPTY);
   }
 
   @Test

@@ -6,6 +6,18 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.kestrel.protocol.api.ClientFrame;
+import io.kestrel.protocol.directory.AgentId;
+import io.kestrel.protocol.entry.Entry;
+import io.kestrel.protocol.entry.TransferEntry;
+import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.protocol.transfer.Group;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.receipt.SettlementQuery;
+import io.kestrel.protocol.api.ClientFrame.CallCase;
+import io.kestrel.protocol.api.ProvenEntries;
+import java.util.EnumSet;
+import java.util.HashMap;
 import io.kestrel.protocol.api.Role;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.command.RegistryOperation;
@@ -49,8 +61,44 @@ final class ApiFieldFuzzTest extends ApiScenario {
                   Collections.nCopies(1 + call.getMessageType().getFields().size(), call).stream())
           .toList();
 
+  /** The bank of each session that has no auditor. */
+  private final Map<FrameClient, Integer> bankIdBySession = new HashMap<>();
+
   @Test
   void everyCombinationOfFieldsGetsOneAnswerWithinItsCheckpoint() {
+    var _ = runSessions();
+  }
+
+  @Test
+  void everyReadSucceedsOnSettlementEntriesAndShowsABankOnlyItsOwn() {
+    simulation.getBanks().enableSettlementTraffic();
+    simulation.getBanks().startTraffic(100);
+    executeOperation(
+        Scope.NETWORK,
+        new RegistryOperation.SetDirectoryEntry(0, List.of(AgentId.parse("DEUTDEFF")), List.of(0L)));
+
+    List<ClientFrame> servedCalls = runSessions();
+
+    // ClientFrameFuzzTest makes the signed calls, and no day closes during the run.
+    assertThat(EnumSet.copyOf(servedCalls.stream().map(ClientFrame::getCallCase).toList()))
+        .containsAll(
+            EnumSet.complementOf(
+                EnumSet.of(
+                    CallCase.CALL_NOT_SET,
+                    CallCase.AUTHENTICATE,
+                    CallCase.SUBMIT,
+                    CallCase.SUBMIT_COMMAND,
+                    CallCase.SUBSCRIBE,
+                    CallCase.GET_CLOSED_DAY)));
+    assertThat(servedCalls)
+        .filteredOn(ClientFrame::hasFindSettlement)
+        .map(call -> FrameBytes.decode(call.getFindSettlement().getQuery(), SettlementQuery::decode))
+        .<Class<?>>map(Object::getClass)
+        .contains(SettlementQuery.class.getPermittedSubclasses());
+  }
+
+  /** Checks the answers of all sessions, and returns the calls that succeeded. */
+  private List<ClientFrame> runSessions() {
     executeOperation(
         Scope.NETWORK,
         new RegistryOperation.AddAuditor(FastSignatureScheme.INSTANCE.derivePublicKey(auditorKey)));
@@ -62,19 +110,28 @@ final class ApiFieldFuzzTest extends ApiScenario {
       FrameClient session = openRandomSession();
       callsBySession.put(session, sendRandomCalls(session));
     }
+    simulation.getBanks().stopTraffic();
     simulation.runFor(Duration.ofSeconds(20));
 
-    callsBySession.forEach(ApiFieldFuzzTest::assertAnswers);
+    bankIdBySession.forEach(this::assertOwnEntries);
+    return callsBySession.entrySet().stream()
+        .flatMap(session -> assertAnswers(session.getKey(), session.getValue()).stream())
+        .toList();
   }
 
   private FrameClient openRandomSession() {
     FrameClient session = connect(random.nextInt(3), random.nextInt(4));
     return switch (random.nextInt(3)) {
-      case 0 -> session.authenticateBank(random.nextInt(2));
-      case 1 -> session.authenticateBank(0).authenticateOperator();
+      case 0 -> authenticateBank(session, random.nextInt(2));
+      case 1 -> authenticateBank(session, 0).authenticateOperator();
       default ->
           session.authenticate(session.createAuthentication(Role.ROLE_AUDITOR, 0, auditorKey));
     };
+  }
+
+  private FrameClient authenticateBank(FrameClient session, int bankId) {
+    bankIdBySession.put(session, bankId);
+    return session.authenticateBank(bankId);
   }
 
   private List<ClientFrame> sendRandomCalls(FrameClient session) {
@@ -102,7 +159,7 @@ final class ApiFieldFuzzTest extends ApiScenario {
       if (field.isRepeated()) {
         message.setField(
             field, Stream.generate(() -> createValue(field)).limit(random.nextInt(4)).toList());
-      } else if (random.nextBoolean()) {
+      } else if (random.nextBoolean() || isQuery(field)) {
         message.setField(field, createValue(field));
       }
     }
@@ -110,6 +167,9 @@ final class ApiFieldFuzzTest extends ApiScenario {
   }
 
   private Object createValue(FieldDescriptor field) {
+    if (isQuery(field)) {
+      return FrameBytes.encode(createQuery());
+    }
     long number = createNumber(field.getName());
     return switch (field.getJavaType()) {
       case INT -> (int) number;
@@ -126,6 +186,34 @@ final class ApiFieldFuzzTest extends ApiScenario {
     };
   }
 
+  private static boolean isQuery(FieldDescriptor field) {
+    return field.getName().equals("query");
+  }
+
+  /** Returns a query about a random entry, which is mostly of the entry's own kind. */
+  private SettlementQuery createQuery() {
+    List<Entry> entries = simulation.getOrderChecker().getEntries();
+    int position = random.nextInt(entries.size());
+    if (!(entries.get(position) instanceof TransferEntry entry)) {
+      return new SettlementQuery.LastReturn(position);
+    }
+    Transfer transfer = entry.transfer();
+    if (transfer.action() instanceof Group group) {
+      return new SettlementQuery.GroupEntry(
+          entry.bankId(),
+          transfer.id(),
+          group.createSignedMessage(entry.bankId(), transfer.id()),
+          group.expiryMillis());
+    }
+    return switch (entry.result() == ResultCode.RESERVED ? random.nextInt(2) : random.nextInt(4)) {
+      case 0 -> new SettlementQuery.ReservationEnd(position);
+      case 1 ->
+          new SettlementQuery.IncomingPayment(entry.bankId(), transfer.id(), random.nextInt(2));
+      case 2 -> new SettlementQuery.GroupEntry(entry.bankId(), transfer.id(), Hash.ZERO, 0);
+      default -> new SettlementQuery.LastReturn(position);
+    };
+  }
+
   private long createNumber(String fieldName) {
     if (random.nextInt(20) == 0) {
       return EXTREME_NUMBERS[random.nextInt(EXTREME_NUMBERS.length)];
@@ -136,15 +224,50 @@ final class ApiFieldFuzzTest extends ApiScenario {
           ? random.nextLong(ledgerSize)
           : ledgerSize + random.nextInt(-8, 2);
     }
+    if (fieldName.startsWith("account_id") && random.nextInt(3) == 0) {
+      return SettlementTraffic.getAccount(random.nextInt(3), random.nextInt(2));
+    }
     return fieldName.equals("min_epoch") ? random.nextInt(20) / 19 : random.nextInt(4);
   }
 
-  private static void assertAnswers(FrameClient session, List<ClientFrame> calls) {
+  private void assertOwnEntries(FrameClient session, int bankId) {
+    assertThat(session.listFrames(_ -> true))
+        .as("kestrel.seed=%d bankId=%d", SEED, bankId)
+        .flatMap(
+            frame ->
+                List.of(
+                    frame.getEntries(), frame.getFeed(), frame.getTransferStatuses().getRecorded()))
+        .flatMap(ProvenEntries::getRangesList)
+        .flatMap(range -> FrameBytes.decode(range.getRange(), ProvenRange::decode).entries())
+        .map(Entry::fromBytes)
+        .allMatch(entry -> !(entry instanceof TransferEntry transfer) || isParty(transfer, bankId));
+  }
+
+  /** Decides by the accounts' owners, and not by the links from which a replica decides. */
+  private boolean isParty(TransferEntry entry, int bankId) {
+    Transfer transfer = entry.transfer();
+    Stream<Long> accounts =
+        transfer.action() instanceof Group group
+            ? group.legs().stream().flatMap(leg -> Stream.of(leg.payerAccount(), leg.payeeAccount()))
+            : Stream.of(transfer.payerAccount(), transfer.payeeAccount())
+                .filter(_ -> entry.result().isSuccess());
+    return entry.bankId() == bankId
+        || accounts
+            .map(simulation.getNewestLedger()::findAccount)
+            .anyMatch(account -> account != null && account.bankId() == bankId);
+  }
+
+  /** Returns the calls that succeeded. */
+  private static List<ClientFrame> assertAnswers(FrameClient session, List<ClientFrame> calls) {
+    List<ClientFrame> servedCalls = new ArrayList<>();
     for (ClientFrame call : calls) {
       List<ServerFrame> answers =
           session.listFrames(frame -> frame.getCallId() == call.getCallId());
       Supplier<String> description = () -> "kestrel.seed=" + SEED + " " + call;
       assertThat(answers).as(description).hasSizeBetween(call.hasSubscribe() ? 0 : 1, 1);
+      if (!answers.isEmpty() && !answers.getFirst().hasFailure()) {
+        servedCalls.add(call);
+      }
       if (call.getCheckpointSize() > 0 && !answers.isEmpty()) {
         assertThat(answers.getFirst().getEntries().getRangesList())
             .as(description)
@@ -154,5 +277,6 @@ final class ApiFieldFuzzTest extends ApiScenario {
                     range.firstPosition() + range.entries().size() <= call.getCheckpointSize());
       }
     }
+    return servedCalls;
   }
 }
