@@ -7,3 +7,5 @@
 **Cause.** An unused ID gave "expired". So did an ID of another use inside the prefix, but one beyond it gave "no position", without a look at its entry.
 
 **Fix.** The entry is read wherever it lies. One that does not match the terms gets the answer of an unused ID, and one that matches requires a party of the group.
+
+**Test.** `ApiAuthorizationTest.groupLookupAnswersAlikeForAUsedAndAnUnusedIdOfAnotherBank`.

@@ -11,3 +11,4 @@
 **Cost.** More system calls for a large response. Not measured.
 
 **Test.** `GatewayTest.idleConnectionsRetainNoResponse`, `ResponseWriterTest`.
+The gateway [now uses Jetty](../gateway-http-server.md), with which the first test also passes without the slices. The second fails without the limit on unread responses.

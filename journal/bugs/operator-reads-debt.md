@@ -10,4 +10,4 @@
 
 **Cost.** A limit below the debt is found only when the command executes, with `credit_limit_below_debt`.
 
-**Test.** `ApiAuthorizationTest.checkOfACreditLimitRevealsNoDebt`.
+**Test.** `ApiAuthorizationTest.checkOfACreditLimitRevealsNoDebt`, and `checkOfAClosureRevealsNoBalance` for the same check of a closing account.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.protocol.api.Authenticate;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.FindSettlement;
 import io.kestrel.protocol.api.GetBalances;
 import io.kestrel.protocol.api.ListRegistry;
 import io.kestrel.protocol.api.Role;
@@ -21,8 +22,11 @@ import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.receipt.BalanceList;
 import io.kestrel.protocol.receipt.BalanceStatement;
 import io.kestrel.protocol.receipt.FrameBytes;
+import io.kestrel.protocol.receipt.SettlementQuery;
+import io.kestrel.protocol.receipt.SettlementStatement;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 final class ApiAuthorizationTest extends ApiScenario {
@@ -152,6 +156,30 @@ final class ApiAuthorizationTest extends ApiScenario {
                 .values())
         .singleElement()
         .matches(entry -> ((CommandEntry) entry).result() == ResultCode.ACCOUNT_NOT_EMPTY);
+  }
+
+  @Test
+  void groupLookupAnswersAlikeForAUsedAndAnUnusedIdOfAnotherBank() {
+    Transfer transfer = createTransfer(1, 5);
+    long position = settleTransfer(transfer);
+    FrameClient otherBank = connect(REMOTE, 1).authenticateBank(REMOTE_BANK);
+
+    for (UUID id : List.of(transfer.id(), new UUID(7, 7))) {
+      for (long ledgerSize : List.of(position, position + 1)) {
+        FindSettlement.Builder lookup =
+            FindSettlement.newBuilder()
+                .setQuery(FrameBytes.encode(new SettlementQuery.GroupEntry(0, id, Hash.ZERO, 0)))
+                .setLedgerSize(ledgerSize);
+        ServerFrame answer = otherBank.makeCall(ClientFrame.newBuilder().setFindSettlement(lookup));
+
+        assertThat(
+                otherBank
+                    .verifyStatement(answer.getStatement(), SettlementStatement::decode)
+                    .position())
+            .as("id=%s ledgerSize=%d", id, ledgerSize)
+            .isEqualTo(SettlementStatement.EXPIRED);
+      }
+    }
   }
 
   @Test

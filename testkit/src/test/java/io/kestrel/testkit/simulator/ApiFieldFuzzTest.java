@@ -6,29 +6,29 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.kestrel.protocol.api.ClientFrame;
-import io.kestrel.protocol.directory.AgentId;
-import io.kestrel.protocol.entry.Entry;
-import io.kestrel.protocol.entry.TransferEntry;
-import io.kestrel.protocol.transfer.Transfer;
-import io.kestrel.protocol.transfer.Group;
-import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.protocol.crypto.Hash;
-import io.kestrel.protocol.receipt.SettlementQuery;
 import io.kestrel.protocol.api.ClientFrame.CallCase;
 import io.kestrel.protocol.api.ProvenEntries;
-import java.util.EnumSet;
-import java.util.HashMap;
 import io.kestrel.protocol.api.Role;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.protocol.directory.AgentId;
+import io.kestrel.protocol.entry.Entry;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.ProvenRange;
+import io.kestrel.protocol.receipt.SettlementQuery;
+import io.kestrel.protocol.transfer.Group;
+import io.kestrel.protocol.transfer.Transfer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +75,8 @@ final class ApiFieldFuzzTest extends ApiScenario {
     simulation.getBanks().startTraffic(100);
     executeOperation(
         Scope.NETWORK,
-        new RegistryOperation.SetDirectoryEntry(0, List.of(AgentId.parse("DEUTDEFF")), List.of(0L)));
+        new RegistryOperation.SetDirectoryEntry(
+            0, List.of(AgentId.parse("DEUTDEFF")), List.of(0L)));
 
     List<ClientFrame> servedCalls = runSessions();
 
@@ -92,7 +93,8 @@ final class ApiFieldFuzzTest extends ApiScenario {
                     CallCase.GET_CLOSED_DAY)));
     assertThat(servedCalls)
         .filteredOn(ClientFrame::hasFindSettlement)
-        .map(call -> FrameBytes.decode(call.getFindSettlement().getQuery(), SettlementQuery::decode))
+        .map(
+            call -> FrameBytes.decode(call.getFindSettlement().getQuery(), SettlementQuery::decode))
         .<Class<?>>map(Object::getClass)
         .contains(SettlementQuery.class.getPermittedSubclasses());
   }
@@ -248,7 +250,8 @@ final class ApiFieldFuzzTest extends ApiScenario {
     Transfer transfer = entry.transfer();
     Stream<Long> accounts =
         transfer.action() instanceof Group group
-            ? group.legs().stream().flatMap(leg -> Stream.of(leg.payerAccount(), leg.payeeAccount()))
+            ? group.legs().stream()
+                .flatMap(leg -> Stream.of(leg.payerAccount(), leg.payeeAccount()))
             : Stream.of(transfer.payerAccount(), transfer.payeeAccount())
                 .filter(_ -> entry.result().isSuccess());
     return entry.bankId() == bankId
