@@ -141,6 +141,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The CPU time of the peak](cpu-at-peak.md)
 - [JVM start](jvm-start.md)
 - [The start of a command](cli-start.md)
+- [Each feature through each interface](interface-timings.md)
 - [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
 - [What rules version 4 costs plain transfers](cost-of-version-4.md)
 - [BFT-SMaRt on the same machine](peer-bft-smart.md)
@@ -185,6 +186,8 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 
 ## Bugs of release 0.2.0
 
+- [A look-up showed an entry beyond the prefix that it named](bugs/lookup-beyond-its-prefix.md)
+- [Cancelling a reserved payment was a conflict](bugs/cancelled-reservation-conflicts.md)
 - [The TypeScript client resent requests to a slow cluster](bugs/typescript-ignores-extra-delay.md)
 - [A TypeScript call with a cancelled and a saved ID waited for its timeout](bugs/partly-cancelled-call-waits.md)
 - [A backup can fail a replica's start](bugs/backup-check-fails-start.md)

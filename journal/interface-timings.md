@@ -73,7 +73,7 @@ The TypeScript client has no reads, and submits no reservations, groups or retur
 
 ## Left as they are
 
-- A wrong guess: the gateway's feed looked ten times slower than the SDK's. That was its first use. Warm, it serves 100,000 entries, 33 MB of JSON, in 1.4 s.
+- The gateway's feed took ten times as long as the SDK's, but half of that was its first use. Warm, it serves 100,000 entries, 33 MB of JSON, in 1.4 s.
 - Single look-ups cost 30 times a batched one, since each is its own call. `findOutcomes` takes 1,024 keys.
 - Returns of one payment run one at a time, because each states the total of those before it.
 - A command takes 0.6 to 1 s, nearly all of it the JVM's start, and a group needs four commands.

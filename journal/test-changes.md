@@ -219,14 +219,13 @@ A model-run review read the modified tests from 83c5af03 to 1bdc3f13, and had wr
 | `RecoverCommandTest` | Where SoftHSM is installed, it no longer co-signs with a key file. |
 | `CurrentReadTest` | `includesATransferThatOnlyOneCorrectVoterHasExecuted` runs seeds 1 to 6 instead of seed 1 alone. With seed 1 the reader avoided the liar after its first invalid reply, so the test passed and its mutant survived. |
 | `StateCorruption`, `BufferLimitTest`, seven mutations | Their reflective accesses and source patterns follow renamed or moved code. The faults and assertions are unchanged. |
+| `WithdrawalAfterUpgradeTest` | `withdrawalOfAHashFailsOnlyIfItHasExecuted` is deleted. The two tests before it make both of its checks. |
 
 ## The key of a reservation's end
 
 Seeds 1087 and 1599 of `archive` reported a recorded ID as absent, in 2 of 600 seeds. Both keys marked the end of a reservation, in positions that a snapshot had skipped.
 Such a replica keeps only the keys that its own region's batches name. It reports no coverage for the end keys, and `SettlementLookups` refuses to read them, so no answer was wrong.
 `IndexChecker.checkResolvedIds` had asked for them under the coverage of the entry's bank. It now asks under their own coverage, as the product does. All other keys are checked as before.
-| `WithdrawalAfterUpgradeTest` | `withdrawalOfAHashFailsOnlyIfItHasExecuted` is deleted. The two tests before it make both of its checks. |
-
 
 ## The interval of a large network
 

@@ -3,6 +3,7 @@ package io.kestrel.client;
 import io.kestrel.client.internal.ConnectionCore;
 import io.kestrel.client.internal.feed.FeedReader;
 import io.kestrel.client.internal.lookup.LookupResults;
+import io.kestrel.client.internal.lookup.TransferReads;
 import io.kestrel.client.internal.read.DayReader;
 import io.kestrel.client.internal.read.IdentityReader;
 import io.kestrel.client.internal.read.LedgerReads;
@@ -246,13 +247,7 @@ public abstract sealed class AccountReader extends PrincipalClient
   final CompletableFuture<Verified<Optional<TransferReceipt>>> findBankTransfer(
       int bankId, UUID id) {
     return findPayments(bankId, List.of(id), LookupResults::findReceipt)
-        .thenApply(
-            receipts -> {
-              Optional<TransferReceipt> receipt = Optional.ofNullable(receipts.value().get(id));
-              Checkpoint checkpoint =
-                  receipt.map(TransferReceipt::getCheckpoint).orElse(receipts.checkpoint());
-              return new Verified<>(receipt, checkpoint, receipts.freshness());
-            });
+        .thenApply(receipts -> receipts.withValue(Optional.ofNullable(receipts.value().get(id))));
   }
 
   /**
@@ -262,17 +257,22 @@ public abstract sealed class AccountReader extends PrincipalClient
       int bankId, List<UUID> ids, BiFunction<LookupResults, UUID, Optional<T>> find) {
     List<UUID> keys = copyLookupIds(ids);
     return runRead(
-        (callContext, head) ->
-            core.getTransferReads()
-                .followKeys(callContext, head, bankId, keys, new LookupResults(mayHaveHistory()))
-                .thenApply(
-                    results -> {
-                      Map<UUID, T> values = new HashMap<>();
-                      keys.forEach(
-                          key ->
-                              find.apply(results, key).ifPresent(value -> values.put(key, value)));
-                      return new Verified<>(values, head);
-                    }));
+        (callContext, head) -> {
+          LookupResults results = new LookupResults(mayHaveHistory());
+          return TransferReads.decideInOnePrefix(
+                  head,
+                  results,
+                  prefix ->
+                      core.getTransferReads()
+                          .followKeys(callContext, prefix, bankId, keys, results))
+              .thenApply(
+                  answer -> {
+                    Map<UUID, T> values = new HashMap<>();
+                    keys.forEach(
+                        key -> find.apply(results, key).ifPresent(value -> values.put(key, value)));
+                    return answer.withValue(values);
+                  });
+        });
   }
 
   /** Returns whether look-ups must cover the entries of releases before 0.4.0. */

@@ -6,6 +6,7 @@ import io.kestrel.client.internal.ConnectionCore;
 import io.kestrel.client.internal.legacy.ResendCheck;
 import io.kestrel.client.internal.legacy.ResendIndex;
 import io.kestrel.client.internal.lookup.LookupResults;
+import io.kestrel.client.internal.lookup.TransferReads;
 import io.kestrel.client.internal.session.CallContext;
 import io.kestrel.client.internal.session.CallFailedException;
 import io.kestrel.client.internal.session.ClusterSession;
@@ -138,7 +139,7 @@ public final class BankClient extends AccountReader {
 
   /**
    * Cancels the keys of {@code transfer}; see {@link #cancelTransfer(PaymentKeys)}. A recorded
-   * payment with other content is a conflict.
+   * payment or reservation with other content is a conflict.
    */
   public CompletableFuture<Outcome> cancelTransfer(Transfer transfer) {
     return core.getSubmitter().cancel(bank, transfer, keyPolicy, resendCheck, timeoutNanos);
@@ -256,11 +257,16 @@ public final class BankClient extends AccountReader {
    */
   public CompletableFuture<Verified<Map<UUID, TransferReceipt>>> findEntries(List<UUID> ids) {
     List<UUID> keys = copyLookupIds(ids);
+    LookupResults results = new LookupResults();
     return runRead(
         (callContext, head) ->
-            core.getTransferReads()
-                .decideKeys(callContext, head, getBankId(), keys, new LookupResults())
-                .thenApply(results -> new Verified<>(results.getEntries(), head)));
+            TransferReads.decideInOnePrefix(
+                    head,
+                    results,
+                    prefix ->
+                        core.getTransferReads()
+                            .decideKeys(callContext, prefix, getBankId(), keys, results))
+                .thenApply(answer -> answer.withValue(results.getEntries())));
   }
 
   /**

@@ -22,10 +22,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +84,57 @@ class ReadTest extends ScriptedTestBase {
 
     assertThat(await(bank.findTransfers(List.of(transfer.id(), createTransfer(3).id()))).value())
         .containsOnlyKeys(transfer.id());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lookupInAGrowingLedgerShowsExactlyTheEntriesOfItsPrefix(boolean findsOutcomes) {
+    BankClient bank = openActiveBank();
+    List<Transfer> transfers = Stream.generate(() -> createTransfer(1)).limit(8).toList();
+    List<UUID> ids = transfers.stream().map(Transfer::id).toList();
+    List<Long> positions = new ArrayList<>();
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      voter.overrideCalls(
+          call -> {
+            if (call.hasFindTransfers() && positions.size() < 6) {
+              positions.add(network.recordTransfer(BANK_ID, transfers.get(positions.size())));
+            }
+            return null;
+          });
+    }
+
+    Verified<? extends Map<UUID, ?>> answer =
+        findsOutcomes ? await(bank.findOutcomes(ids)) : await(bank.findEntries(ids));
+
+    long prefixCount =
+        positions.stream().filter(position -> position < answer.checkpoint().size()).count();
+    assertThat(answer.value()).isNotEmpty().containsOnlyKeys(ids.subList(0, (int) prefixCount));
+  }
+
+  @Test
+  void lookupDecidesAnAbsentKeyAgainOnceAnotherEntryExtendsItsPrefix() {
+    BankClient bank = openActiveBank();
+    List<Transfer> transfers = List.of(createTransfer(2), createTransfer(3));
+    List<UUID> ids = transfers.stream().map(Transfer::id).toList();
+    AbsenceStatement absence = new AbsenceStatement(0, 0, BANK_ID, 1, ids.subList(0, 1));
+    AtomicInteger callCount = new AtomicInteger();
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      voter.overrideCalls(
+          call -> {
+            if (!call.hasFindTransfers() || callCount.incrementAndGet() > 2) {
+              return null;
+            }
+            if (callCount.get() == 2) {
+              transfers.forEach(transfer -> network.recordTransfer(BANK_ID, transfer));
+            }
+            return ServerFrame.newBuilder()
+                .setTransferStatuses(
+                    TransferStatuses.newBuilder().setAbsence(voter.signStatement(absence)))
+                .build();
+          });
+    }
+
+    assertThat(await(bank.findOutcomes(ids)).value()).containsOnlyKeys(ids);
   }
 
   @Test

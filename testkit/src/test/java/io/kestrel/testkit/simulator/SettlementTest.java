@@ -75,6 +75,20 @@ class SettlementTest {
   }
 
   @Test
+  void cancellationWithTheReservedPaymentGetsTheReservationsReceipt() {
+    BankClient bank = getBank(PAYER);
+    for (ResultCode result : List.of(ResultCode.RESERVED, ResultCode.INSUFFICIENT_FUNDS)) {
+      Transfer payment = createPayment(700);
+      assertResult(bank.createReservation(payment, getTimeIn(60)), result);
+
+      assertResult(bank.cancelTransfer(payment), result);
+      assertThat(await(bank.cancelTransfer(createPayment(1).withId(payment.id()))))
+          .isInstanceOf(Outcome.Conflict.class);
+      assertThat(await(bank.submit(payment))).isInstanceOf(Outcome.Conflict.class);
+    }
+  }
+
+  @Test
   void readsAReservationOrAPaymentWithinTheRegion() {
     long reservationPosition = createReservation(700, 60).getPosition();
     long paymentPosition =

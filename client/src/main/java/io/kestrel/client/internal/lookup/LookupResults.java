@@ -58,6 +58,10 @@ public final class LookupResults implements TransferLookup.Listener {
     return absentKeys;
   }
 
+  void clearAbsences() {
+    absentKeys.clear();
+  }
+
   public boolean isDecided(UUID key) {
     return entries.containsKey(key) || absentKeys.contains(key);
   }

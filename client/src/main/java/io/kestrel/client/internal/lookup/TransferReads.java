@@ -1,5 +1,7 @@
 package io.kestrel.client.internal.lookup;
 
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.Verified;
 import io.kestrel.client.internal.read.LedgerReads;
 import io.kestrel.client.internal.session.CallContext;
 import io.kestrel.client.internal.session.Router;
@@ -7,13 +9,40 @@ import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.receipt.AbsenceStatement;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Looks up transfers by their keys. Runs on the connection's thread. */
 public record TransferReads(
     LedgerReads reads, Scheduler scheduler, Router router, TrustedState trustedState) {
+
+  /**
+   * Runs {@code lookup}, which adds to {@code results}, until all of them are true of one prefix.
+   * An entry beyond {@code head} makes its own checkpoint that prefix, and the absences are then
+   * decided again.
+   */
+  public static CompletableFuture<Verified<LookupResults>> decideInOnePrefix(
+      Checkpoint head, LookupResults results, Function<Checkpoint, CompletableFuture<?>> lookup) {
+    return lookup
+        .apply(head)
+        .thenCompose(
+            ignored -> {
+              Optional<Checkpoint> laterHead =
+                  results.getEntries().values().stream()
+                      .filter(entry -> entry.getPosition() >= head.size())
+                      .map(TransferReceipt::getCheckpoint)
+                      .max(Comparator.comparingLong(Checkpoint::size));
+              if (laterHead.isEmpty()) {
+                return CompletableFuture.completedFuture(new Verified<>(results, head));
+              }
+              results.clearAbsences();
+              return decideInOnePrefix(laterHead.get(), results, lookup);
+            });
+  }
 
   /** Decides {@code keys}, and every key to which their entries lead. */
   public CompletableFuture<LookupResults> followKeys(

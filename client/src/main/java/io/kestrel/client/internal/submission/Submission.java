@@ -10,6 +10,7 @@ import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.internal.legacy.ResendCheck;
 import io.kestrel.client.internal.lookup.FormerKeys;
 import io.kestrel.protocol.api.Failure;
+import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
@@ -188,7 +189,15 @@ final class Submission {
   }
 
   PaymentResolver resolvePayment() {
-    return PaymentResolver.resolveTransfer(payment, entries::get);
+    PaymentResolver resolver = PaymentResolver.resolveTransfer(payment, entries::get);
+    // The caller of createReservation holds only the payment, and cancels with that.
+    if (isCancellation()
+        && payment.getKind() == TransferKind.PAYMENT
+        && resolver.findOutcome() instanceof Outcome.Conflict conflict
+        && conflict.receipt().getTransfer().action() instanceof Action.Reservation reservation) {
+      return PaymentResolver.resolveTransfer(payment.withAction(reservation), entries::get);
+    }
+    return resolver;
   }
 
   /** Returns whether another client may have submitted the ID. */
