@@ -50,8 +50,11 @@ final class WarmUpTracker {
 
   void recordUptime(PublicKey localPeer, long uptimeMillis) {
     startMillisByPeer.put(localPeer, getUptimeMillis() - Math.min(uptimeMillis, Integer.MAX_VALUE));
-    long[] uptimes =
-        directory.getVoters(ownClusterId).stream().mapToLong(this::getUptimeMillis).toArray();
+    List<PublicKey> voters = directory.getVoters(ownClusterId);
+    long[] uptimes = new long[voters.size()];
+    for (int index = 0; index < uptimes.length; index++) {
+      uptimes[index] = getUptimeMillis(voters.get(index));
+    }
     Arrays.sort(uptimes);
     if (uptimes.length > 0) {
       warmUptimeMillis = Math.min(WARM_UP_MILLIS, uptimes[uptimes.length / 2] / 2);

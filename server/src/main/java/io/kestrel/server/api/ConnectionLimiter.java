@@ -11,7 +11,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.net.SocketAddress;
 import java.util.ArrayList;
@@ -149,6 +151,7 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     private final List<String> holderNames = new ArrayList<>(1);
 
     private volatile boolean isEvicted;
+    private boolean hasPlaintextHandlers;
 
     private Connection(Channel channel) {
       this.channel = channel;
@@ -240,13 +243,23 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
       queueTask(() -> channel.unsafe().close(channel.voidPromise()));
     }
 
+    /** Inserts the handlers between TLS and HTTP/2, unless they are there. */
+    private void addPlaintextHandlers(ChannelPipeline pipeline) {
+      if (!hasPlaintextHandlers) {
+        hasPlaintextHandlers = true;
+        String tlsName = pipeline.context(SslHandler.class).name();
+        pipeline.addAfter(tlsName, null, inputMeter);
+        pipeline.addAfter(tlsName, null, new EmptyFlushFilter());
+      }
+    }
+
     @Override
     public void channelRead(ChannelHandlerContext context, Object buffer) {
       enforceBufferLimit();
       if (isEvicted) {
         ReferenceCountUtil.release(buffer);
       } else {
-        inputMeter.addToPipeline(context.pipeline());
+        addPlaintextHandlers(context.pipeline());
         context.fireChannelRead(buffer);
       }
     }

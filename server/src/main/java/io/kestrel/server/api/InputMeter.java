@@ -3,7 +3,6 @@ package io.kestrel.server.api;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionAdapter;
 import io.netty.handler.codec.http2.Http2ConnectionDecoder;
@@ -12,7 +11,6 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameListenerDecorator;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Stream;
-import io.netty.handler.ssl.SslHandler;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntSupplier;
@@ -38,19 +36,10 @@ final class InputMeter extends ChannelInboundHandlerAdapter {
 
   private final LongConsumer addUsedBytes;
   private final Map<Integer, StreamInput> inputByStreamId = new HashMap<>(2);
-  private boolean isInPipeline;
   private boolean isListening;
 
   InputMeter(LongConsumer addUsedBytes) {
     this.addUsedBytes = addUsedBytes;
-  }
-
-  /** Inserts this handler between TLS and HTTP/2, unless it is there. */
-  void addToPipeline(ChannelPipeline pipeline) {
-    if (!isInPipeline) {
-      pipeline.addAfter(pipeline.context(SslHandler.class).name(), null, this);
-      isInPipeline = true;
-    }
   }
 
   @Override

@@ -396,7 +396,12 @@ public final class FileIdStore implements IdStore, AutoCloseable {
   }
 
   private static long sumRowCapacity(List<IdTable> tables) {
-    return tables.stream().mapToLong(IdTable::getRowCapacity).sum();
+    // Runs for most messages, where a stream would cost more than their dispatch.
+    long rowCount = 0;
+    for (IdTable table : tables) {
+      rowCount += table.getRowCapacity();
+    }
+    return rowCount;
   }
 
   /** Returns null if the run is absent or damaged, or does not meet {@code condition}. */
