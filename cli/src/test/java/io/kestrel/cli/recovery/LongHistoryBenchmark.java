@@ -66,6 +66,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 class LongHistoryBenchmark {
   private static final long ENTRY_COUNT = Long.getLong("history.entryCount", 20_000_000);
   private static final int REPLACEMENT_COUNT = Integer.getInteger("history.replacementCount", 4);
+  private static final boolean IS_BACKUP_ONLY = Boolean.getBoolean("history.isBackupOnly");
   private static final int RETAINED_ENTRY_COUNT = 2_000_000;
   private static final int RETRY_COUNT = 200;
   private static final String REGION = "frankfurt";
@@ -91,11 +92,18 @@ class LongHistoryBenchmark {
     }
     network.getReplicas().forEach(LocalReplica::kill);
     reportStep("traffic");
+    List<Path> sources = selectSources();
+    List<Object> inspectCommand =
+        new ArrayList<>(
+            List.of("recover", "inspect", "--genesis", directory.resolve("replicas/genesis.toml")));
+    inspectCommand.addAll(sources);
+    EmbeddedNetwork.runCommand(inspectCommand.toArray());
+    reportStep("inspect");
 
     try (EmbeddedNetwork next =
         new EmbeddedNetwork(Files.createDirectory(directory.resolve("next")))) {
       List<String> names = List.of("next-1", "next-2", "next-3", "next-4");
-      prepareRecovery(next, names);
+      prepareRecovery(next, names, sources);
       EmbeddedNetwork.runCommand(
           "recover",
           "install",
@@ -108,7 +116,9 @@ class LongHistoryBenchmark {
       for (String name : names.subList(1, names.size())) {
         Path data = next.getFile(name + "/data");
         FileStorage.linkEntries(installed, data);
-        FileStorage.linkIdIndex(installed, data);
+        if (!IS_BACKUP_ONLY) {
+          FileStorage.linkIdIndex(installed, data);
+        }
         PathUtils.copyDirectory(installed.resolve("snapshots"), data.resolve("snapshots"));
       }
       for (String name : names) {
@@ -231,7 +241,21 @@ class LongHistoryBenchmark {
     reportStep("start");
   }
 
-  private void prepareRecovery(EmbeddedNetwork next, List<String> names) throws IOException {
+  /** Returns the four disks of the surviving region, or a backup of the first. */
+  private List<Path> selectSources() {
+    List<Path> disks =
+        network.getReplicas().stream().limit(4).map(LocalReplica::getDataDirectory).toList();
+    if (!IS_BACKUP_ONLY) {
+      return disks;
+    }
+    Path backup = directory.resolve("backup");
+    EmbeddedNetwork.runCommand("backup", "create", backup, "--config", disks.getFirst().getParent());
+    reportStep("backup");
+    return List.of(backup);
+  }
+
+  private void prepareRecovery(EmbeddedNetwork next, List<String> names, List<Path> sources)
+      throws IOException {
     List<Object> genesisCommand =
         new ArrayList<>(
             List.of("genesis", "--name", "next", "--output", next.getFile("regions.toml")));
@@ -264,10 +288,7 @@ class LongHistoryBenchmark {
                 "--output=" + next.getFile("recovery"),
                 "--successor=lagos=" + REGION,
                 "--unproved=keep"));
-    network
-        .getReplicas()
-        .subList(0, 4)
-        .forEach(replica -> prepareCommand.add(replica.getDataDirectory()));
+    prepareCommand.addAll(sources);
     System.out.println(EmbeddedNetwork.runCommand(prepareCommand.toArray()));
     reportStep("prepare");
     EmbeddedNetwork.runCommand(signCommand.toArray());
