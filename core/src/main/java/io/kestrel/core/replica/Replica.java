@@ -117,7 +117,8 @@ public final class Replica {
             state.executor,
             state.directory,
             exchange,
-            this::findLeader);
+            this::findLeader,
+            this::getPacingDelayNanos);
     readiness =
         new ReadinessPool(
             signing, clusterId, state.ledger, state.directory, state.budgets, environment);
@@ -406,5 +407,9 @@ public final class Replica {
     dispatcher.addDisconnectionHandler(exchange::onPeerDisconnected);
     dispatcher.addDisconnectionHandler(sync::onPeerDisconnected);
     return dispatcher;
+  }
+
+  private long getPacingDelayNanos() {
+    return ordering.pacer.getExtraDelayNanos();
   }
 }

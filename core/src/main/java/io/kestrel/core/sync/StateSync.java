@@ -69,8 +69,10 @@ import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +108,7 @@ public final class StateSync implements ExecutionListener {
   private final AdditionCollector additionCollector;
   private final CatchUp catchUp;
   private final BackfillThrottle throttle;
+  private final LongSupplier pacingDelayNanos;
   private final EntryBackfill entryBackfill;
   private final ProofBackfill proofBackfill;
   private final FilterBackfill filterBackfill;
@@ -138,7 +141,9 @@ public final class StateSync implements ExecutionListener {
       CutExecutor executor,
       PeerDirectory directory,
       BatchExchange exchange,
-      LeaderLocator leaderLocator) {
+      LeaderLocator leaderLocator,
+      LongSupplier pacingDelayNanos) {
+    this.pacingDelayNanos = pacingDelayNanos;
     this.genesis = genesis;
     this.ledger = ledger;
     this.chains = chains;
@@ -433,7 +438,8 @@ public final class StateSync implements ExecutionListener {
 
   private void runTick() {
     archive.pruneExpired();
-    if (throttle.onTick(scheduler.getMonotonicNanos()) && !entryBackfill.isComplete()) {
+    long pacingDelayMillis = TimeUnit.NANOSECONDS.toMillis(pacingDelayNanos.getAsLong());
+    if (throttle.onTick(scheduler.getMonotonicNanos(), pacingDelayMillis) && !entryBackfill.isComplete()) {
       diagnostics.recordEvent(
           "backfill_throttled", "bytesPerSecond=%d", (long) throttle.getBytesPerSecond());
     }

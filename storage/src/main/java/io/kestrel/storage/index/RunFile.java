@@ -6,7 +6,6 @@ import io.kestrel.core.store.RunFilter;
 import io.kestrel.core.store.RunManifest;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.ByteReader;
-import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.command.IdRun;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
@@ -147,13 +146,13 @@ final class RunFile implements AutoCloseable {
 
   /** Returns the verified filter, directory and rows of a partition. */
   byte[] readPartition(int partition) {
-    byte[] filter = readFilters(partition, partition + 1);
-    int sizeBytes = header.getPartitionBytes(partition);
-    byte[] bytes =
-        new ByteWriter(sizeBytes)
-            .writeRaw(filter)
-            .writeRaw(file.read(layout.getDirectoryOffset(partition), sizeBytes - filter.length))
-            .toByteArray();
+    byte[] bytes = new byte[header.getPartitionBytes(partition)];
+    int filterBytes = header.getFilterBytes(partition);
+    int blocksBytes = bytes.length - filterBytes;
+    // A read fills the start of its buffer, so the blocks move up to make room for the filter.
+    file.readInto(layout.getDirectoryOffset(partition), bytes, blocksBytes);
+    System.arraycopy(bytes, 0, bytes, filterBytes, blocksBytes);
+    file.readInto(layout.filtersOffset() + header.getFilterOffset(partition), bytes, filterBytes);
     manifest.verifyPartition(partition, bytes);
     return bytes;
   }

@@ -45,7 +45,7 @@ final class RunWriter implements AutoCloseable {
     int filterBytes = header.getFilterBytes(partition);
     byte[] blocks = Arrays.copyOfRange(bytes, filterBytes, bytes.length);
     file.write(fileLayout.filtersOffset() + header.getFilterOffset(partition), bytes, filterBytes);
-    file.write(fileLayout.getDirectoryOffset(partition), blocks, blocks.length);
+    file.writeUncached(fileLayout.getDirectoryOffset(partition), blocks, blocks.length);
     file.startWriteback();
   }
 

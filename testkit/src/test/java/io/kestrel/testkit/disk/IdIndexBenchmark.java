@@ -30,12 +30,17 @@ final class IdIndexBenchmark {
   private static final int HOME_BANK_COUNT = 75;
   private static final int REQUEST_SIZE = 32;
   private static final int SAMPLE_COUNT = 2000;
+
+  /** Look-ups are made only this close to the end of a part, which shortens a long run. */
+  private static final long LOOKUP_WINDOW_ID_COUNT = 1 << 24;
+
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final IdStore store;
   private long size;
   private long lookupCount;
   private long lookupNanos;
+  private long lookupCpuNanos;
   private long appendNanos;
   private long maintenanceNanos;
 
@@ -65,8 +70,9 @@ final class IdIndexBenchmark {
   private void measureGrowth(long finalSize) {
     lookupCount = 0;
     lookupNanos = 0;
+    lookupCpuNanos = 0;
     while (size < finalSize) {
-      addRequest();
+      addRequest(finalSize - size <= LOOKUP_WINDOW_ID_COUNT);
       if (size % store.getRangeEntryCount() == 0) {
         maintenanceNanos -= THREADS.getCurrentThreadCpuTime();
         while (store.isMaintenanceDue(size, Set.of())) {
@@ -76,22 +82,26 @@ final class IdIndexBenchmark {
       }
     }
     System.out.printf(
-        "ids=%d runs=%d new_id_ns=%d append_ns=%d maintenance_ns=%d recorded_id_ns=%d%n",
+        "ids=%d runs=%d new_id_ns=%d new_id_cpu_ns=%d append_ns=%d maintenance_ns=%d"
+            + " recorded_id_ns=%d%n",
         size,
         store.listLocalRuns().size(),
         lookupNanos / lookupCount,
+        lookupCpuNanos / lookupCount,
         appendNanos / size,
         maintenanceNanos / size,
         measureRecordedIds());
   }
 
-  private void addRequest() {
+  private void addRequest(boolean mayLookUp) {
     List<TransferKey> keys =
         LongStream.range(size, size + REQUEST_SIZE).mapToObj(IdIndexBenchmark::createKey).toList();
-    if (keys.getFirst().bankId() < HOME_BANK_COUNT) {
+    if (mayLookUp && keys.getFirst().bankId() < HOME_BANK_COUNT) {
+      lookupCpuNanos -= THREADS.getCurrentThreadCpuTime();
       lookupNanos -= System.nanoTime();
       long[] positions = store.findPositions(keys);
       lookupNanos += System.nanoTime();
+      lookupCpuNanos += THREADS.getCurrentThreadCpuTime();
       lookupCount += REQUEST_SIZE;
       InvariantViolation.check(
           Arrays.stream(positions).allMatch(position -> position == TransferIdIndex.ABSENT),

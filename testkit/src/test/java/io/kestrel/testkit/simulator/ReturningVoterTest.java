@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The quorum needs voters that have installed a snapshot, and whose backfill does not end. */
 class ReturningVoterTest extends MembershipScenario {
@@ -187,6 +188,42 @@ class ReturningVoterTest extends MembershipScenario {
 
   @Test
   void voterThatWithholdsAttestationsFromTwoVotersWithGapsDelaysNoOtherRegion() {
+    withholdAttestationsFromTwoVotersWithGaps(
+        () ->
+            interceptor.setRule(
+                SyncInterceptor.dropOldEntries(SyncInterceptor.Transmission::deliver)));
+
+    assertOtherRegionCommits();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "voters count attesters by their announcements, and not by their attestations",
+      withExceptions = AssertionError.class)
+  void voterThatWithholdsAttestationsFromTwoVotersWithoutFiltersDelaysNoOtherRegion() {
+    withholdAttestationsFromTwoVotersWithGaps(() -> interceptor.blockBackfillAndRuns());
+
+    assertOtherRegionCommits();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a voter without the filters needs the attestations of f + 1 voters that have them",
+      withExceptions = AssertionError.class)
+  void quorumAcceptsWritesWhileTwoOfItsThreeVotersLackTheFilters() {
+    startNetwork(4);
+    List<SimulatedReplica> followers = listFollowers(FRANKFURT);
+    createIndexGap(followers.get(0));
+    createIndexGap(followers.get(1));
+    killAfterTraffic(followers.subList(2, 3));
+
+    Outcome outcome =
+        simulation.await("an outcome", simulation.getBanks().submitNew(BANK_ID), TIMEOUT);
+
+    assertThat(outcome).isInstanceOf(Outcome.Saved.class);
+  }
+
+  private void withholdAttestationsFromTwoVotersWithGaps(Runnable backfillFault) {
     startNetwork(4, 4);
     List<SimulatedReplica> followers = listFollowers(FRANKFURT);
     AtomicBoolean isWithholding = new AtomicBoolean();
@@ -203,14 +240,12 @@ class ReturningVoterTest extends MembershipScenario {
                 }));
     restartReplica(followers.getLast());
     waitUntilVoting(followers.getLast());
-    interceptor.setRule(SyncInterceptor.dropOldEntries(SyncInterceptor.Transmission::deliver));
+    backfillFault.run();
     runOutage(followers.get(0));
     runOutage(followers.get(1));
 
     isWithholding.set(true);
     simulation.runFor(Duration.ofSeconds(10));
-
-    assertOtherRegionCommits();
   }
 
   @Test

@@ -64,13 +64,17 @@ public record SyncFrame(long requestId, SyncMessage message) implements Encodabl
     return new SyncFrame(header.requestId(), message);
   }
 
-  /** Sizes the buffer for entries, which would otherwise be copied at each doubling. */
+  /** Sizes the buffer for bulk data, which would otherwise be copied at each doubling. */
   @Override
   public byte[] toBytes() {
     ByteWriter writer =
-        message instanceof SyncResponse.Entries entries
-            ? new ByteWriter(HEADER_BYTES + entries.computeSizeBytes())
-            : new ByteWriter();
+        switch (message) {
+          case SyncResponse.Entries entries ->
+              new ByteWriter(HEADER_BYTES + entries.computeSizeBytes());
+          case SyncResponse.RunPartition(byte[] bytes) ->
+              new ByteWriter(HEADER_BYTES + Integer.BYTES + bytes.length);
+          default -> new ByteWriter();
+        };
     writer.write(this);
     return writer.getSize() == writer.getBuffer().length
         ? writer.getBuffer()

@@ -14,11 +14,12 @@ class BackfillThrottleTest {
 
   private final BackfillThrottle throttle = new BackfillThrottle(MAX_BYTES_PER_SECOND);
   private long nowNanos;
+  private long pacingDelayMillis;
 
   @Test
   void reachesTheWholeBudgetWithoutAnyCut() {
     for (long tick = 0; tick < RAMP.dividedBy(TICK); tick++) {
-      throttle.onTick(0);
+      throttle.onTick(0, 0);
     }
 
     assertThat(throttle.getBytesPerSecond()).isEqualTo((double) MAX_BYTES_PER_SECOND);
@@ -29,7 +30,7 @@ class BackfillThrottleTest {
     BackfillThrottle limited = new BackfillThrottle(1_000);
     assertThat(limited.getBytesPerSecond()).isEqualTo(1_000);
 
-    limited.onTick(0);
+    limited.onTick(0, 0);
 
     assertThat(limited.getBytesPerSecond()).isEqualTo(1_000);
   }
@@ -72,11 +73,34 @@ class BackfillThrottleTest {
     assertThat(throttle.getBytesPerSecond()).isEqualTo((double) MAX_BYTES_PER_SECOND);
   }
 
+  @Test
+  void yieldsWhileTheBatchIntervalIsExtendedAlthoughCutsAreOnTime() {
+    runWithDelay(RAMP, 200);
+
+    pacingDelayMillis = 100;
+    runWithDelay(RAMP, 200);
+    assertThat(throttle.getBytesPerSecond()).isEqualTo(BackfillThrottle.MIN_BYTES_PER_SECOND);
+
+    pacingDelayMillis = BackfillThrottle.MAX_EXCESS_DELAY_MILLIS;
+    runWithDelay(Duration.ofSeconds(15), 200);
+    assertThat(throttle.getBytesPerSecond()).isEqualTo((double) MAX_BYTES_PER_SECOND);
+  }
+
+  @Test
+  void acceptsAnExtensionThatLastsAtTheMinimumRate() {
+    runWithDelay(RAMP, 200);
+
+    pacingDelayMillis = 100;
+    runWithDelay(Duration.ofNanos(2 * BackfillThrottle.WINDOW_NANOS).plusSeconds(15), 200);
+
+    assertThat(throttle.getBytesPerSecond()).isEqualTo((double) MAX_BYTES_PER_SECOND);
+  }
+
   private void runWithDelay(Duration duration, long delayMillis) {
     for (long tick = 0; tick < duration.dividedBy(TICK); tick++) {
       throttle.recordCutDelay(delayMillis);
       nowNanos += TICK.toNanos();
-      throttle.onTick(nowNanos);
+      throttle.onTick(nowNanos, pacingDelayMillis);
     }
   }
 }
