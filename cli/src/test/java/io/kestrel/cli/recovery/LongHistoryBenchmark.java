@@ -58,8 +58,8 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
- * Times a recovery, and replacements with an archive, on a preloaded history. docs/sizing.md has
- * the commands.
+ * Times a recovery, a retirement, and replacements with an archive, on a preloaded history.
+ * docs/sizing.md has the commands.
  */
 @Timeout(value = 3, unit = TimeUnit.HOURS)
 @Execution(ExecutionMode.SAME_THREAD)
@@ -78,6 +78,7 @@ class LongHistoryBenchmark {
   @AutoClose private ClientPool clients;
   private NetworkPlan plan;
   private CommandSigner signer;
+  private String homeRegion = REGION;
   private long nextTransferIndex = ENTRY_COUNT;
   private long stepStartNanos = System.nanoTime();
 
@@ -133,6 +134,23 @@ class LongHistoryBenchmark {
         retryOldTransfers(nextClients);
       }
     }
+  }
+
+  @Test
+  void movesTheBanksOfADestroyedRegion() throws Exception {
+    createNetwork(REGION, "lagos", "sydney");
+    startPreloaded(null);
+    submitNewTransfers(clients, 2_000);
+    clients.awaitWritable("lagos");
+    network.getReplicas().subList(0, 4).forEach(LocalReplica::kill);
+    reportStep("traffic");
+
+    new Operators(plan, clients, signer).retireRegion(REGION, "lagos", "lagos");
+    reportStep("retirement");
+    homeRegion = "lagos";
+    submitNewTransfers(clients, 1);
+    reportStep("until the first receipt of a moved bank");
+    retryOldTransfers(clients);
   }
 
   @Test
@@ -335,7 +353,7 @@ class LongHistoryBenchmark {
     reportStep(RETRY_COUNT + " retries over the whole history");
   }
 
-  private static List<TransferReceipt> submitTransfers(ClientPool pool, LongStream indexes) {
+  private List<TransferReceipt> submitTransfers(ClientPool pool, LongStream indexes) {
     Map<Integer, BankClient> banks = new HashMap<>();
     List<CompletableFuture<Outcome>> outcomes =
         indexes
@@ -344,7 +362,7 @@ class LongHistoryBenchmark {
                     banks
                         .computeIfAbsent(
                             RandomHistory.getBankId(index),
-                            bankId -> pool.openBank(REGION, bankId).withTimeout(TIMEOUT))
+                            bankId -> pool.openBank(homeRegion, bankId).withTimeout(TIMEOUT))
                         .submit(RandomHistory.createTransfer(index)))
             .toList();
     assertThat(outcomes).map(CompletableFuture::join).hasOnlyElementsOfType(Outcome.Saved.class);
