@@ -15,6 +15,7 @@ import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.core.sync.snapshot.SnapshotCertificate;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.ClusterStatus;
+import io.kestrel.ledger.EntryReplayer;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.VerificationException;
@@ -59,7 +60,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Each source executes its own log, and so claims a head.
  *   <li>The longest source is audited: from a snapshot on which f + 1 voters agree, or else from
  *       the genesis. Its earlier entries must have that root, and every other claim must be a
- *       prefix of it.
+ *       prefix of it. If a checkpoint certifies all its entries, they are only replayed.
  *   <li>A prefix is proved by a certified checkpoint, or by the disks of f + 1 voters of one region
  *       that reach it. A disk counts for a voter only if it holds that voter's private epoch key.
  * </ol>
@@ -186,8 +187,12 @@ final class PrefixProver {
     }
   }
 
-  /** With {@code agreed}, only the entries after it are replayed, if they fit in the heap. */
-  Inspection provePrefix(@Nullable Snapshot agreed, AuditOptions audit, OutputOptions output)
+  /**
+   * With {@code agreed}, only the entries after it are replayed, if they fit in the heap. {@code
+   * isFullAudit} also audits certified entries.
+   */
+  Inspection provePrefix(
+      @Nullable Snapshot agreed, boolean isFullAudit, AuditOptions audit, OutputOptions output)
       throws IOException {
     RecoverySource source = requireNonNull(longest);
     long size = source.getHead().size();
@@ -205,6 +210,11 @@ final class PrefixProver {
               < Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SUFFIX_ENTRY) {
         addCheckpoints(audit.getCheckpoints(), size);
         auditSuffix(agreed, entries, size, output);
+      } else if (!isFullAudit
+          && disks.stream()
+              .anyMatch(disk -> disk.certificate() != null && disk.snapshotSize() == size)) {
+        addCheckpoints(audit.getCheckpoints(), size);
+        replayCertifiedEntries(entries, size, output);
       } else {
         StreamAudit.auditEntries(
             genesis,
@@ -247,6 +257,27 @@ final class PrefixProver {
                 .formatted(size, checkpoint.size()));
       }
       addClaim(new Claim("--checkpoint", checkpoint, false));
+    }
+  }
+
+  /**
+   * Computes the state, which no checkpoint signs. A correct voter has checked the bank signatures
+   * and the keys, provided that {@link #verifyCertificate} follows. Its signers come from this
+   * replay, which checks every command.
+   */
+  private void replayCertifiedEntries(RangeScanner entries, long size, OutputOptions output) {
+    EntryReplayer replayer = new EntryReplayer(genesis, Ed25519.INSTANCE);
+    try (ProgressBar progress = output.startProgressBar("replay")) {
+      entries.scanRange(
+          new PositionRange(0, size),
+          (position, entry) -> {
+            var _ = replayer.replayEntry(entry);
+            checkEntry(entry, replayer.getLedger());
+            progress.update(position + 1, size);
+          });
+    }
+    if (replayer.isInsideRequest()) {
+      throw new VerificationException("the ledger ends inside a request, at size=" + size);
     }
   }
 

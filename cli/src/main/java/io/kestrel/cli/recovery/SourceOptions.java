@@ -33,8 +33,7 @@ final class SourceOptions {
 
   @Option(
       names = "--full-audit",
-      description =
-          "Replay from the genesis, even if the disks of f + 1 voters agree on a snapshot.")
+      description = "Audit every entry from the genesis, even if f + 1 voters vouch for it.")
   private boolean isFullAudit;
 
   @Mixin private AuditOptions audit;
@@ -68,6 +67,9 @@ final class SourceOptions {
     }
     prover.addDirectories(directories);
     return prover.provePrefix(
-        isFullAudit ? null : AgreedSnapshot.findNewest(genesis, directories), audit, output);
+        isFullAudit ? null : AgreedSnapshot.findNewest(genesis, directories),
+        isFullAudit,
+        audit,
+        output);
   }
 }

@@ -267,7 +267,8 @@ class LongHistoryBenchmark {
       return disks;
     }
     Path backup = directory.resolve("backup");
-    EmbeddedNetwork.runCommand("backup", "create", backup, "--config", disks.getFirst().getParent());
+    EmbeddedNetwork.runCommand(
+        "backup", "create", backup, "--config", disks.getFirst().getParent());
     reportStep("backup");
     return List.of(backup);
   }

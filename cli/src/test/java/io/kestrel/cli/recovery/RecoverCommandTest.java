@@ -12,6 +12,7 @@ import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.WriteAheadLog;
 import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.core.sync.snapshot.SnapshotCertificate;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.ledger.LedgerSnapshot;
 import io.kestrel.protocol.batch.Batch;
@@ -25,6 +26,7 @@ import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.Recovery;
 import io.kestrel.protocol.merkle.MerkleFrontier;
+import io.kestrel.protocol.merkle.MerkleProof;
 import io.kestrel.protocol.receipt.ReceiptFile;
 import io.kestrel.server.local.Polling;
 import io.kestrel.storage.FileStorage;
@@ -247,28 +249,66 @@ class RecoverCommandTest {
     }
   }
 
-  @Test
-  void rejectsAForgedOrDamagedSource(@TempDir Path directory) throws IOException {
-    Genesis genesis = GenesisFile.read(old.getGenesisFile());
+  private List<byte[]> readEntries(long size) throws IOException {
     List<byte[]> entries = new ArrayList<>();
+    Genesis genesis = GenesisFile.read(old.getGenesisFile());
     new RecoverySource(old.getFile("late/lagos-1"), genesis, List.of(), Set.of())
         .openEntries()
-        .scanRange(new PositionRange(0, lostPosition + 1), (_, entry) -> entries.add(entry));
-    // The entry ends with its bank's signature.
-    entries.getLast()[entries.getLast().length - 20] ^= 1;
+        .scanRange(new PositionRange(0, size), (_, entry) -> entries.add(entry));
+    return entries;
+  }
+
+  /** The entry ends with its bank's signature. */
+  private static void forgeSignature(byte[] entry) {
+    entry[entry.length - 20] ^= 1;
+  }
+
+  private void writeBackup(
+      Path directory, List<byte[]> entries, List<SnapshotCertificate> certificates)
+      throws IOException {
+    Genesis genesis = GenesisFile.read(old.getGenesisFile());
     try (FileStorage files = FileStorage.open(directory, Runnable::run, _ -> {})) {
       EntryStore store = files.getStorage().entries();
       store.reset(new MerkleFrontier());
       entries.forEach(entry -> store.append(entry, 0, entry.length));
       LedgerSnapshot state =
           new Ledger(genesis, Ed25519.INSTANCE, (_, _, _) -> {}).captureSnapshot();
-      files
-          .getStorage()
-          .snapshots()
-          .write(
-              Snapshot.BACKUP_SEQUENCE,
-              Snapshot.createWithoutChains(0, store.copyFrontier(), state).toBytes());
+      var snapshots = files.getStorage().snapshots();
+      snapshots.write(
+          Snapshot.BACKUP_SEQUENCE,
+          Snapshot.createWithoutChains(0, store.copyFrontier(), state).toBytes());
+      certificates.forEach(
+          certificate -> snapshots.writeCertificate(Snapshot.BACKUP_SEQUENCE, certificate));
     }
+  }
+
+  /** Only an audit needs temporary files, so an unusable directory for them shows that none ran. */
+  @Test
+  void onlyReplaysABackupWhoseCertificateIsValid(@TempDir Path directory) throws IOException {
+    var checkpoint =
+        ByteReader.decode(Files.readAllBytes(old.getFile("lost.receipt")), ReceiptFile::decode)
+            .receipt()
+            .checkpoint();
+    var certificates = List.of(new SnapshotCertificate(checkpoint, List.of(), MerkleProof.EMPTY));
+    List<byte[]> entries = readEntries(checkpoint.statement().size());
+    Path genuine = directory.resolve("genuine");
+    Path forged = directory.resolve("forged");
+    writeBackup(genuine, entries, certificates);
+    forgeSignature(entries.get((int) lostPosition));
+    writeBackup(forged, entries, certificates);
+    String option = "--temporary-directory=" + old.getGenesisFile();
+
+    assertThat(inspectSources(option, genuine).output())
+        .contains("Proved: the first %d entries".formatted(entries.size()));
+    assertThat(inspectSources(option, "--full-audit", genuine).exitCode()).isNotZero();
+    assertFailure(inspectSources(forged), forged + " is damaged, incomplete or forged");
+  }
+
+  @Test
+  void rejectsAForgedOrDamagedSource(@TempDir Path directory) throws IOException {
+    List<byte[]> entries = readEntries(lostPosition + 1);
+    forgeSignature(entries.getLast());
+    writeBackup(directory, entries, List.of());
 
     assertFailure(
         inspectSources(directory),

@@ -439,7 +439,8 @@ public final class StateSync implements ExecutionListener {
   private void runTick() {
     archive.pruneExpired();
     long pacingDelayMillis = TimeUnit.NANOSECONDS.toMillis(pacingDelayNanos.getAsLong());
-    if (throttle.onTick(scheduler.getMonotonicNanos(), pacingDelayMillis) && !entryBackfill.isComplete()) {
+    if (throttle.onTick(scheduler.getMonotonicNanos(), pacingDelayMillis)
+        && !entryBackfill.isComplete()) {
       diagnostics.recordEvent(
           "backfill_throttled", "bytesPerSecond=%d", (long) throttle.getBytesPerSecond());
     }
