@@ -60,15 +60,15 @@ export class Cluster {
   }
 
   hasConnectedQuorum(): boolean {
-    return this.listClaims().length >= getQuorumSize(this.configuration);
+    return this.listVoterStatuses().length >= getQuorumSize(this.configuration);
   }
 
-  /** Returns the authenticated sessions to voters, each with what its voter claims. */
-  listClaims() {
+  /** Returns the authenticated sessions to voters, each with its voter's unverified status. */
+  listVoterStatuses() {
     return this.configuration.voters.flatMap((voter) => {
       const session = this.sessions.get(getEndpointId(voter));
-      const claim = session?.getWriteClaim();
-      return session && claim ? [{ session, ...claim }] : [];
+      const status = session?.getWriteStatus();
+      return session && status ? [{ session, ...status }] : [];
     });
   }
 
@@ -77,14 +77,14 @@ export class Cluster {
    * chain time is the (f + 1)-th highest of a quorum, so it lies between those of correct voters.
    */
   requireWritable(): { sessions: Session[]; chainTimeMillis: bigint } {
-    const claims = this.listClaims();
+    const statuses = this.listVoterStatuses();
     if (!this.hasConnectedQuorum()) {
-      throw new Error(`UNREACHABLE: connectedVoterCount=${claims.length}, expected a quorum`);
+      throw new Error(`UNREACHABLE: connectedVoterCount=${statuses.length}, expected a quorum`);
     }
     const faultTolerance = getFaultTolerance(this.configuration);
-    const sessions = claims.filter(({ refusal }) => !refusal).map(({ session }) => session);
+    const sessions = statuses.filter(({ refusal }) => !refusal).map(({ session }) => session);
     if (sessions.length <= faultTolerance) {
-      const refusals = claims.flatMap(({ refusal }) => refusal ?? []);
+      const refusals = statuses.flatMap(({ refusal }) => refusal ?? []);
       const countRefusals = (code: string) =>
         refusals.filter((other) => other.code === code).length;
       throw convertFailure(
@@ -96,33 +96,35 @@ export class Cluster {
 
   /** Returns whether f + 1 voters say that the bank is suspended. */
   isBankSuspended(): boolean {
-    const claims = this.listClaims().filter(({ refusal }) => refusal?.code === "BANK_SUSPENDED");
-    return claims.length > getFaultTolerance(this.configuration);
+    const statuses = this.listVoterStatuses().filter(
+      ({ refusal }) => refusal?.code === "BANK_SUSPENDED",
+    );
+    return statuses.length > getFaultTolerance(this.configuration);
   }
 
   /** Returns whether f + 1 voters say that the bank has migrated, which is permanent. */
   isBankMigrated(): boolean {
-    const claims = this.listClaims().filter(({ isBankMigrated }) => isBankMigrated);
-    return claims.length > getFaultTolerance(this.configuration);
+    const statuses = this.listVoterStatuses().filter(({ isBankMigrated }) => isBankMigrated);
+    return statuses.length > getFaultTolerance(this.configuration);
   }
 
   /** Returns false once f + 1 voters have said that the bank has no entry from before 0.4.0. */
   mayHaveHistory(): boolean {
     this.hasBankStartedMigrated ||=
-      this.listClaims().filter((claim) => claim.hasBankStartedMigrated).length >
+      this.listVoterStatuses().filter((status) => status.hasBankStartedMigrated).length >
       getFaultTolerance(this.configuration);
     return !this.hasBankStartedMigrated;
   }
 
   /** Returns a time that some correct voter's chain has reached, or 0. */
   getChainTimeMillis(): bigint {
-    const times = this.listClaims().map(({ chainTimeMillis }) => chainTimeMillis);
+    const times = this.listVoterStatuses().map(({ chainTimeMillis }) => chainTimeMillis);
     return times.sort((a, b) => Number(b - a))[getFaultTolerance(this.configuration)] ?? 0n;
   }
 
   /** Returns the (f + 1)-th highest extra delay, which at least one correct voter reports. */
   getExtraDelayMillis(): number {
-    const delays = this.listClaims().map(({ extraDelayMillis }) => extraDelayMillis);
+    const delays = this.listVoterStatuses().map(({ extraDelayMillis }) => extraDelayMillis);
     const delayMillis = delays.sort((a, b) => b - a)[getFaultTolerance(this.configuration)] ?? 0;
     return Math.min(delayMillis, MAX_EXTRA_DELAY_MILLIS);
   }
@@ -198,7 +200,7 @@ export class Cluster {
   /** Adopts a later home generation on which f + 1 voters agree, and its cluster. */
   private followMove(): void {
     const { clusterId } = this.configuration;
-    const homes = this.listClaims()
+    const homes = this.listVoterStatuses()
       .filter(({ homeGeneration }) => homeGeneration > this.homeGeneration)
       .map(({ homeGeneration, refusal }) => ({
         homeGeneration,
@@ -235,7 +237,7 @@ export class Cluster {
     const attempts = endpoints.map(async (endpoint) => {
       try {
         const session = this.getOrOpenSession(endpoint);
-        await session.refreshWriteClaim(signal);
+        await session.refreshWriteStatus(signal);
         await this.followProofs(session, signal);
         if (endpoint.identityKey && !isDecided()) {
           signers.add(await this.requestConfirmation(session, nonce, signal));

@@ -43,7 +43,7 @@ export class LookupQueue {
     while (this.queuedIds.size > 0) {
       await sleep(LINGER_MILLIS);
       const ids = this.takeBatch();
-      if (ids.length > 0 && this.cluster.listClaims().length > 0) {
+      if (ids.length > 0 && this.cluster.listVoterStatuses().length > 0) {
         await this.lookUpBatch(ids);
       }
     }
@@ -131,7 +131,7 @@ export class LookupQueue {
       );
     };
 
-    const answers = cluster.listClaims().map(({ session }) => askVoter(session));
+    const answers = cluster.listVoterStatuses().map(({ session }) => askVoter(session));
     const allAnswers = Promise.allSettled(answers);
     await Promise.race([
       allAnswers,

@@ -22,7 +22,7 @@ const MAX_UNREAD_BYTES = 8 << 20;
 const ANSWER_OVERHEAD_BYTES = 512;
 
 /** What one replica says about the bank's writes. */
-export interface WriteClaim {
+export interface WriteStatus {
   chainTimeMillis: bigint;
   /** What a shortage of CPU and slow disks add to a receipt. */
   extraDelayMillis: number;
@@ -44,7 +44,7 @@ export class Session {
   private lastCallId = 0;
   private state: ReplicaState | undefined;
   private authentication:
-    ({ call: ClientFrame } & Omit<WriteClaim, "chainTimeMillis" | "extraDelayMillis">) | undefined;
+    ({ call: ClientFrame } & Omit<WriteStatus, "chainTimeMillis" | "extraDelayMillis">) | undefined;
   private silenceTimer: NodeJS.Timeout | undefined;
   private endReason: Error | undefined;
 
@@ -68,8 +68,8 @@ export class Session {
     return this.endReason === undefined;
   }
 
-  /** Returns the replica's newest claim while the session is authenticated and open. */
-  getWriteClaim(): WriteClaim | undefined {
+  /** Returns the replica's newest status while the session is authenticated and open. */
+  getWriteStatus(): WriteStatus | undefined {
     return this.isOpen() && this.authentication && this.state
       ? {
           chainTimeMillis: BigInt(this.state.chainTimeMillis),
@@ -83,7 +83,7 @@ export class Session {
   }
 
   /** Asks again whether the bank is suspended, has moved or has migrated, which no state reports. */
-  async refreshWriteClaim(signal: AbortSignal): Promise<void> {
+  async refreshWriteStatus(signal: AbortSignal): Promise<void> {
     await (this.authentication
       ? this.authenticate(this.authentication.call, signal)
       : this.authenticated);

@@ -244,9 +244,9 @@ test("takes the (f + 1)-th highest extra delay", (context) => {
     ...configuration,
     voters: Array.from({ length: 4 }, () => configuration.voters[0]!),
   });
-  const [claim] = cluster.listClaims();
-  cluster.listClaims = () =>
-    [0, 1_900, 300, 40].map((extraDelayMillis) => ({ ...claim!, extraDelayMillis }));
+  const [status] = cluster.listVoterStatuses();
+  cluster.listVoterStatuses = () =>
+    [0, 1_900, 300, 40].map((extraDelayMillis) => ({ ...status!, extraDelayMillis }));
 
   assert.equal(cluster.getExtraDelayMillis(), 300);
 });

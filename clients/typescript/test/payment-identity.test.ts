@@ -261,10 +261,10 @@ test("consults the bank's history until f + 1 voters say that it has none", () =
     ...configuration,
     voters,
   });
-  const [claim] = cluster.listClaims();
+  const [status] = cluster.listVoterStatuses();
   assert.equal(cluster.mayHaveHistory(), true);
 
-  cluster.listClaims = () => [claim!, claim!];
+  cluster.listVoterStatuses = () => [status!, status!];
   assert.equal(cluster.mayHaveHistory(), false);
 });
 

@@ -19,7 +19,7 @@ import {
   type Recorded,
   type Transfer,
 } from "../src/index.js";
-import { Session, type WriteClaim } from "../src/session.js";
+import { Session, type WriteStatus } from "../src/session.js";
 import { extendStateTimeout } from "./state-timeout.js";
 import { TcpProxy } from "./tcp-proxy.js";
 
@@ -73,20 +73,20 @@ function getGenesisConfiguration() {
   return parseGenesis(readSandboxFile("genesis.toml")).regions.get("frankfurt")!;
 }
 
-/** Overrides the claims of the voters at `voterIndexes`. Bank 1 starts at the one with index 1. */
-function falsifyClaims(
+/** Overrides the statuses of the voters at `voterIndexes`. Bank 1 starts at the one with index 1. */
+function falsifyStatuses(
   context: TestContext,
   voterIndexes: number[],
-  overrides: Partial<WriteClaim>,
+  overrides: Partial<WriteStatus>,
 ) {
   const addresses = voterIndexes.map(
     (index) => getGenesisConfiguration().voters[index]!.apiAddress,
   );
   // eslint-disable-next-line @typescript-eslint/unbound-method
-  const { getWriteClaim } = Session.prototype;
-  return context.mock.method(Session.prototype, "getWriteClaim", function (this: Session) {
-    const claim = getWriteClaim.call(this);
-    return claim && addresses.includes(this.address) ? { ...claim, ...overrides } : claim;
+  const { getWriteStatus } = Session.prototype;
+  return context.mock.method(Session.prototype, "getWriteStatus", function (this: Session) {
+    const status = getWriteStatus.call(this);
+    return status && addresses.includes(this.address) ? { ...status, ...overrides } : status;
   }).mock;
 }
 
@@ -174,7 +174,7 @@ test("gives each transfer a receipt that discloses no other", async () => {
 
 for (const chainTimeMillis of [0n, BigInt(Date.now() + 3_600_000), (1n << 64n) - 1n]) {
   test(`ignores one voter's chainTimeMillis=${chainTimeMillis}`, async (context) => {
-    falsifyClaims(context, [1], { chainTimeMillis });
+    falsifyStatuses(context, [1], { chainTimeMillis });
     const requests = interceptRequests(context);
     const startMillis = Date.now();
 
@@ -192,7 +192,7 @@ for (const chainTimeMillis of [0n, BigInt(Date.now() + 3_600_000), (1n << 64n) -
 }
 
 test("saves although one voter claims an outage", async (context) => {
-  falsifyClaims(context, [1], { refusal: OUTAGE });
+  falsifyStatuses(context, [1], { refusal: OUTAGE });
 
   assert.deepEqual(listStatuses(await openClient().submitTransfers([createTransfer(1n)])), [
     "saved",
@@ -204,7 +204,7 @@ test("sends nothing while only one voter accepts writes, and still finds a saved
   requireRecorded(await openClient().submitTransfers([saved]));
   const client = openClient();
   requireRecorded(await client.submitTransfers([createTransfer(1n)]));
-  falsifyClaims(context, [0, 2, 3, 4], { refusal: OUTAGE });
+  falsifyStatuses(context, [0, 2, 3, 4], { refusal: OUTAGE });
   const requests = interceptRequests(context);
 
   const outcomes = await Promise.all([
@@ -221,7 +221,7 @@ for (const [voterIndexes, expectedStatus] of [
   [[1, 2], "unknown"],
 ] as const) {
   test(`calls an ID ${expectedStatus} if holderCount=${voterIndexes.length} have it in a batch`, async (context) => {
-    falsifyClaims(context, [0, 1, 2, 3, 4], { refusal: OUTAGE });
+    falsifyStatuses(context, [0, 1, 2, 3, 4], { refusal: OUTAGE });
     const addresses = voterIndexes.map(
       (index) => getGenesisConfiguration().voters[index]!.apiAddress,
     );
@@ -264,15 +264,15 @@ test("calls a sent ID unknown in later submissions, until its absence is proved"
     [unexpired, 240_000],
     [expired, -240_000],
   ] as const) {
-    const claims = falsifyClaims(context, voterIndexes, {
+    const statuses = falsifyStatuses(context, voterIndexes, {
       chainTimeMillis: BigInt(Date.now() + offsetMillis),
     });
     for (requests.length = 0; requests.length === 0;) {
       await client.submitTransfers([transfer], 200);
     }
-    claims.restore();
+    statuses.restore();
   }
-  falsifyClaims(context, voterIndexes, { refusal: OUTAGE });
+  falsifyStatuses(context, voterIndexes, { refusal: OUTAGE });
 
   const outcomes = await Promise.all(
     [unexpired, expired].map((transfer) => client.submitTransfers([transfer], 3_000)),

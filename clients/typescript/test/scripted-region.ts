@@ -36,7 +36,7 @@ export class ScriptedRegion extends EventEmitter {
   constructor(private readonly context: TestContext) {
     super();
     context.mock.method(Cluster.prototype, "confirmConfiguration", () => yieldToEventLoop());
-    context.mock.method(Cluster.prototype, "listClaims", () => [
+    context.mock.method(Cluster.prototype, "listVoterStatuses", () => [
       {
         session: this,
         chainTimeMillis: 1n,

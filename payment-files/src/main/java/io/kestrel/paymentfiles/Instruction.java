@@ -83,7 +83,7 @@ public record Instruction(
    * payment's keys.
    */
   public @Nullable Hash hashDetails() {
-    String text = details.text();
+    String text = details.canonicalText();
     if (identifiers instanceof Identifiers.Transaction transaction) {
       text += ";" + details.fractionsHash() + ";" + transaction.endToEndId();
     }

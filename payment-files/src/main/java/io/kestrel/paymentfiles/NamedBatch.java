@@ -47,7 +47,7 @@ public final class NamedBatch {
         new Instruction(
             line, TransferIds.replaceId(content, id), new Identifiers.CsvRow(""), details, 0);
     rowsHash += hashRow(row);
-    hasDetails |= !details.text().isEmpty();
+    hasDetails |= !details.canonicalText().isEmpty();
     hasTrailingZeros |= details.hasTrailingZeros();
     return row;
   }
@@ -59,7 +59,7 @@ public final class NamedBatch {
         String.join(
             ";",
             TransferIds.formatContent(row.transfer()),
-            row.details().text(),
+            row.details().canonicalText(),
             Long.toString(row.details().fractionsHash()),
             new String(row.transfer().reference(), US_ASCII)));
   }

@@ -21,14 +21,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a file says about a payment beyond its transfer.
  *
- * @param text a form that ignores order, letter case, punctuation and the trailing zeros of numbers
+ * @param canonicalText a form that ignores order, letter case, punctuation and the trailing zeros
+ *     of numbers
  * @param fractionsHash of the numbers' fractions with their trailing zeros, or 0 if there are none.
  *     A spreadsheet drops those zeros, but 2027.10 may be another period than 2027.1.
  * @param hasTrailingZeros whether a fraction ends in 0
  * @param raw the details before their decimals and code page were made canonical, if they differ
  */
 public record RowDetails(
-    String text, long fractionsHash, boolean hasTrailingZeros, @Nullable RowDetails raw)
+    String canonicalText, long fractionsHash, boolean hasTrailingZeros, @Nullable RowDetails raw)
     implements Encodable {
   private static final Pattern PUNCTUATION = Pattern.compile("[\\p{Punct}\\h\\v]+");
 
@@ -125,7 +126,7 @@ public record RowDetails(
   }
 
   int getCharacterCount() {
-    return text.length() + (raw == null ? 0 : raw.text.length());
+    return canonicalText.length() + (raw == null ? 0 : raw.canonicalText.length());
   }
 
   /** Returns these details, and then {@code raw} if they differ. */
@@ -143,7 +144,7 @@ public record RowDetails(
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeBytes(text.getBytes(UTF_8));
+    writer.writeBytes(canonicalText.getBytes(UTF_8));
     writer.writeLong(fractionsHash).writeBoolean(hasTrailingZeros).writeOptional(raw);
   }
 }

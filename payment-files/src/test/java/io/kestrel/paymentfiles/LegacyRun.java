@@ -45,7 +45,8 @@ final class LegacyRun {
           paidCount,
           row -> {
             Transfer transfer = row.transfer();
-            String tag = formatTag(batch.deriveId(transfer, 1), row.details().text(), spool);
+            String tag =
+                formatTag(batch.deriveId(transfer, 1), row.details().canonicalText(), spool);
             if (isSecondRelease && transfer.reference().length > 0) {
               client.submitLegacyTransfer(
                   createClaim(
@@ -82,7 +83,7 @@ final class LegacyRun {
                 PaymentKeys.deriveKey("reference", row.transfer().id() + "," + endToEndId)
                     .toString()
                     .replace("-", "");
-            String tag = formatTag(row.listKeys().getLast(), row.details().text(), spool);
+            String tag = formatTag(row.listKeys().getLast(), row.details().canonicalText(), spool);
             client.submitLegacyTransfer(
                 replaceReference(
                     row.transfer(), isSecondRelease ? reference + "/" + tag : reference));

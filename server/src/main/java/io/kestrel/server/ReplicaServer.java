@@ -71,7 +71,7 @@ public final class ReplicaServer implements AutoCloseable {
 
     OpenFileLimit.requireSufficient(genesis);
     new DataOwnership(configuration.dataDirectory())
-        .claimForReplica(
+        .assignToReplica(
             genesis, settings.clusterId(), Ed25519.INSTANCE.derivePublicKey(identityKey));
 
     EventLoops loops = new EventLoops();

@@ -68,7 +68,7 @@ public final class DataOwnership {
   }
 
   /** Checks that the directory is this replica's, or nobody's yet, and then labels it so. */
-  public void claimForReplica(Genesis genesis, int clusterId, PublicKey identityKey)
+  public void assignToReplica(Genesis genesis, int clusterId, PublicKey identityKey)
       throws IOException {
     requireNetwork(genesis.getNetworkId());
     requireReplica(label.clusterId(), label.identityKey(), clusterId, identityKey);

@@ -53,7 +53,7 @@ public final class ArchiveCommand {
     ReplicaConfiguration configuration = replica.readConfiguration();
     ObjectStore store =
         ObjectStores.createForDataDirectory(configuration.dataDirectory()).openStore(location);
-    String owner = ObjectStores.claimStore(store, configuration.region());
+    String owner = ObjectStores.assignStore(store, configuration.region());
     if (!configuration.region().equals(owner)) {
       throw new InputException(
           "%s has owner=%s, expected %s; each region needs its own store"

@@ -109,7 +109,7 @@ final class PrepareCommand implements Callable<Integer> {
               .formatted(regionsFile));
     }
     sources.requireStoppedReplicas();
-    claimOutputDirectory();
+    reserveOutputDirectory();
     Inspection inspection = sources.inspectSources(previous, output);
     Snapshot kept = selectPrefix(inspection);
     LedgerSnapshot state = kept.ledgerState();
@@ -158,7 +158,7 @@ final class PrepareCommand implements Callable<Integer> {
     RecoveredRuns.copyRuns(kept.ledgerState(), sources.getDirectories(), target);
   }
 
-  private void claimOutputDirectory() throws IOException {
+  private void reserveOutputDirectory() throws IOException {
     Path marker = outputDirectory.resolve(INCOMPLETE_FILE);
     if (!Files.exists(marker)) {
       Backup.requireEmptyTarget(outputDirectory);

@@ -138,7 +138,7 @@ class DataOwnershipTest {
 
   private void claimDirectory(Path dataDirectory, Path keyFile) throws IOException {
     new DataOwnership(dataDirectory)
-        .claimForReplica(
+        .assignToReplica(
             GenesisFile.read(ledger.getGenesisFile()),
             0,
             Ed25519.INSTANCE.derivePublicKey(KeyFiles.readPrivateKey(keyFile)));

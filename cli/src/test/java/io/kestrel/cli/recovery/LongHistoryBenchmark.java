@@ -219,7 +219,7 @@ class LongHistoryBenchmark {
     }
     ObjectStores stores =
         ObjectStores.createForDataDirectory(network.getReplicas().getFirst().getDataDirectory());
-    assertThat(ObjectStores.claimStore(stores.openStore(location), REGION)).isEqualTo(REGION);
+    assertThat(ObjectStores.assignStore(stores.openStore(location), REGION)).isEqualTo(REGION);
     var settings = new SetArchive(location, RETAINED_ENTRY_COUNT, /* allowsMutableStore= */ true);
     return new PreloadArchive(
         new ObjectArchives(

@@ -45,15 +45,15 @@ abstract class ObjectStoreContract {
     ObjectStore store = createStore();
 
     assertThat(ObjectStores.readOwner(store)).isNull();
-    assertThat(ObjectStores.claimStore(store, "lagos")).isEqualTo("lagos");
-    assertThat(ObjectStores.claimStore(store, "sydney")).isEqualTo("lagos");
+    assertThat(ObjectStores.assignStore(store, "lagos")).isEqualTo("lagos");
+    assertThat(ObjectStores.assignStore(store, "sydney")).isEqualTo("lagos");
   }
 
   @Test
   void absentStoreIsNotCreated() throws IOException {
     ObjectStore store = openAbsentStore();
 
-    assertThatThrownBy(() -> ObjectStores.claimStore(store, "lagos"))
+    assertThatThrownBy(() -> ObjectStores.assignStore(store, "lagos"))
         .isInstanceOf(ArchiveUnavailableException.class);
   }
 }

@@ -66,7 +66,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     ArchivedRange range =
         uploader.finishUpload(
             unpinned, List.of(uploader.createObject(unpinned, "run-0", new byte[] {7})));
-    var _ = ObjectStores.claimStore(store, "lagos");
+    var _ = ObjectStores.assignStore(store, "lagos");
 
     for (String name : store.listNames("")) {
       var _ =

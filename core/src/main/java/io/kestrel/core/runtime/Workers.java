@@ -45,8 +45,8 @@ public interface Workers {
   }
 
   /**
-   * Returns how many times longer than on a server's core the check of a request counts. The
-   * simulator raises it, so that a low rate takes the paths of a high one.
+   * Returns the multiplier for the cost of checking requests and for a chain's byte rate. The
+   * simulator raises it, so that a low request rate runs the code for a high one.
    */
   default int getCheckCostFactor() {
     return 1;

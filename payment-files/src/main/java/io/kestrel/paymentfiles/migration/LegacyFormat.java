@@ -64,7 +64,9 @@ final class LegacyFormat {
 
   /** Returns each hash that an earlier release may have recorded for {@code details}. */
   static List<Long> listDetailsHashes(UUID salt, RowDetails details) {
-    return details.listForms().stream().map(form -> hashDetails(salt, form.text())).toList();
+    return details.listForms().stream()
+        .map(form -> hashDetails(salt, form.canonicalText()))
+        .toList();
   }
 
   static long truncateHash(long hash) {

@@ -154,12 +154,12 @@ public final class LegacyPayments implements EarlierPayments {
     }
     RowDetails details = row.details();
     if (tag == null) {
-      return details.text().isEmpty()
+      return details.canonicalText().isEmpty()
               && Arrays.equals(row.transfer().reference(), payment.getTransfer().reference())
           ? Match.UNTAGGED
           : Match.UNVERIFIED;
     }
-    if (details.text().isEmpty() != (tag.detailsHash() == LegacyFormat.NO_DETAILS)) {
+    if (details.canonicalText().isEmpty() != (tag.detailsHash() == LegacyFormat.NO_DETAILS)) {
       return Match.UNVERIFIED;
     }
     if (isTransaction && !transactions.hasEqualDetails(row, payment)) {

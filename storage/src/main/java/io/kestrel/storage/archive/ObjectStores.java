@@ -30,7 +30,7 @@ public final class ObjectStores {
   }
 
   /** Assigns {@code store} to a region unless it has an owner, and returns its owner. */
-  public static @Nullable String claimStore(ObjectStore store, String regionName) {
+  public static @Nullable String assignStore(ObjectStore store, String regionName) {
     store.createObject(
         OWNER_OBJECT_NAME, ByteRangeSource.wrap(regionName.getBytes(StandardCharsets.UTF_8)));
     return readOwner(store);

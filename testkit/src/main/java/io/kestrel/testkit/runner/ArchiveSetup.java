@@ -31,7 +31,7 @@ record ArchiveSetup(RunPlan plan, LocalNetwork network, Consumer<String> progres
       Path directory = network.createScratchDirectory().toRealPath();
       ArchiveLocation location = new ArchiveLocation(directory.toString());
       var _ =
-          ObjectStores.claimStore(
+          ObjectStores.assignStore(
               ObjectStores.createForDataDirectory(directory).openStore(location), region);
       operators.setArchive(
           region, new SetArchive(location, retainedCount, /* allowsMutableStore= */ true));

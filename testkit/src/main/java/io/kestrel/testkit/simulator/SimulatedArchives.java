@@ -48,7 +48,7 @@ public final class SimulatedArchives {
   }
 
   public void initializeStore(ArchiveLocation location, int clusterId) {
-    var _ = ObjectStores.claimStore(getStore(location), simulation.getRegions().get(clusterId));
+    var _ = ObjectStores.assignStore(getStore(location), simulation.getRegions().get(clusterId));
   }
 
   /** With a null {@code location}, the region's voters store everything again. */

@@ -43,7 +43,7 @@ class ArchiveFaultTest extends ArchiveScenarioSteps {
       store.deleteObjects("owner");
     }
     if (problem.contains("singapore")) {
-      var _ = ObjectStores.claimStore(store, "singapore");
+      var _ = ObjectStores.assignStore(store, "singapore");
     }
     growLedger(500);
     simulation.runFor(TIME_TO_VOTE);
