@@ -6,10 +6,8 @@ import java.util.concurrent.TimeUnit;
  * The rate at which a backfill may fetch. Like delay-based congestion control, it compares a delay
  * with its recent minimum: here the time from a cut's timestamp to its execution, which rises when
  * the backfill takes cores, disks or links from ordering. A clock's offset cancels out, and a lying
- * coordinator can only move the rate between its bounds.
- *
- * <p>A shortage of CPU hardly shows in that delay, because the voters extend their batch interval
- * instead. So a second limit follows that extension in the same way. Used on the replica thread.
+ * coordinator can only move the rate between its bounds. A {@link PacingLimit} applies too. Used on
+ * the replica thread.
  */
 public final class BackfillThrottle {
   /** Enough to finish while ordering is slow for another reason. */
@@ -32,28 +30,25 @@ public final class BackfillThrottle {
   private static final double GROWTH_PER_TICK = 1.15;
   private static final double DECAY_PER_TICK = 0.7;
 
-  // The batch interval follows the CPU pressure about 2 s late, so its limit moves in small steps.
-  private static final double CPU_GROWTH_PER_TICK = 1.03;
-  private static final double CPU_DECAY_PER_TICK = 0.93;
-
   private final double maxBytesPerSecond;
-  private final RecentMinimum minDelayMillis = new RecentMinimum(WINDOW_NANOS);
-  private final RecentMinimum minPacingDelayMillis = new RecentMinimum(WINDOW_NANOS);
-  private double cpuBytesPerSecond;
+  private final PacingLimit pacingLimit;
   private double bytesPerSecond = INITIAL_BYTES_PER_SECOND;
   private double delaySumMillis;
   private int cutCount;
   private double lastDelayMillis = Double.NaN;
   private double smoothedDelayMillis;
   private double jitterMillis;
+  private long windowIndex;
+  private double minDelayMillis = Double.POSITIVE_INFINITY;
+  private double previousMinDelayMillis = Double.POSITIVE_INFINITY;
 
   public BackfillThrottle(long maxBytesPerSecond) {
     this.maxBytesPerSecond = (double) maxBytesPerSecond;
-    cpuBytesPerSecond = this.maxBytesPerSecond;
+    pacingLimit = new PacingLimit(MIN_BYTES_PER_SECOND, this.maxBytesPerSecond);
   }
 
   public double getBytesPerSecond() {
-    return Math.min(cpuBytesPerSecond, bytesPerSecond);
+    return Math.min(pacingLimit.getBytesPerSecond(), bytesPerSecond);
   }
 
   /** Returns to the initial rate, after the installation of a snapshot. */
@@ -73,30 +68,24 @@ public final class BackfillThrottle {
    * @param pacingDelayMillis what the extended batch interval now adds to a transfer's latency
    */
   public boolean onTick(long nowNanos, long pacingDelayMillis) {
-    boolean areCutsDelayed = adjustToCutDelay(nowNanos);
-    boolean isCpuShort = adjustToPacingDelay(nowNanos, (double) pacingDelayMillis);
+    boolean areCutsDelayed = adjustToCuts(nowNanos);
+    boolean isCpuShort = pacingLimit.onTick((double) pacingDelayMillis, getBytesPerSecond());
     return areCutsDelayed || isCpuShort;
   }
 
-  private boolean adjustToPacingDelay(long nowNanos, double delayMillis) {
-    boolean isDelayed =
-        delayMillis - minPacingDelayMillis.recordSample(nowNanos, delayMillis)
-            > MAX_EXCESS_DELAY_MILLIS;
-    double nextBytesPerSecond =
-        isDelayed
-            ? Math.max(MIN_BYTES_PER_SECOND, getBytesPerSecond() * CPU_DECAY_PER_TICK)
-            : cpuBytesPerSecond * CPU_GROWTH_PER_TICK;
-    cpuBytesPerSecond = Math.min(maxBytesPerSecond, nextBytesPerSecond);
-    return isDelayed;
-  }
-
-  private boolean adjustToCutDelay(long nowNanos) {
+  private boolean adjustToCuts(long nowNanos) {
+    if (nowNanos / WINDOW_NANOS != windowIndex) {
+      windowIndex = nowNanos / WINDOW_NANOS;
+      previousMinDelayMillis = minDelayMillis;
+      minDelayMillis = Double.POSITIVE_INFINITY;
+    }
     boolean isDelayed = false;
     if (cutCount > 0) {
       updateEstimates(delaySumMillis / cutCount);
+      minDelayMillis = Math.min(minDelayMillis, smoothedDelayMillis);
       isDelayed =
           Math.min(smoothedDelayMillis, lastDelayMillis)
-                  - minDelayMillis.recordSample(nowNanos, smoothedDelayMillis)
+                  - Math.min(minDelayMillis, previousMinDelayMillis)
               > MAX_EXCESS_DELAY_MILLIS + jitterMillis;
     }
     bytesPerSecond =

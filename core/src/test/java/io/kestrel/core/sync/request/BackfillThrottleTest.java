@@ -81,7 +81,7 @@ class BackfillThrottleTest {
     runWithDelay(RAMP, 200);
     assertThat(throttle.getBytesPerSecond()).isEqualTo(BackfillThrottle.MIN_BYTES_PER_SECOND);
 
-    pacingDelayMillis = BackfillThrottle.MAX_EXCESS_DELAY_MILLIS;
+    pacingDelayMillis = PacingLimit.MAX_EXCESS_DELAY_MILLIS;
     runWithDelay(Duration.ofSeconds(15), 200);
     assertThat(throttle.getBytesPerSecond()).isEqualTo((double) MAX_BYTES_PER_SECOND);
   }
@@ -91,7 +91,7 @@ class BackfillThrottleTest {
     runWithDelay(RAMP, 200);
 
     pacingDelayMillis = 100;
-    runWithDelay(Duration.ofNanos(2 * BackfillThrottle.WINDOW_NANOS).plusSeconds(15), 200);
+    runWithDelay(Duration.ofSeconds(20), 200);
 
     assertThat(throttle.getBytesPerSecond()).isEqualTo((double) MAX_BYTES_PER_SECOND);
   }
