@@ -49,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ledger {
   /** Bounds the time that expiries add to a cut. */
-  static final int MAX_EXPIRIES_PER_CUT = 1024;
+  static final int MAX_EXPIRIES_PER_CUT = 512;
 
   private SigningContext signing;
   private final EntrySink entries;

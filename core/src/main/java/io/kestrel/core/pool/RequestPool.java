@@ -346,6 +346,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
       admission.addCertified(chain.getHeight(), payload);
       for (MarkedRequest marked : payload.requests()) {
         deferredChecks.recordCertified(marked.request().getHeader());
+        checker.recordHomeBank(marked.request().getHeader().bankId());
         PendingRequest certified = table.remove(marked.request());
         if (certified != null && certified.isSubmittedHere()) {
           Stage.CERTIFICATION.recordDuration(

@@ -53,6 +53,9 @@ public interface IdStore extends EntrySink {
    */
   Lookup findKeys(List<TransferKey> keys, RangeSet excluded, int maxReadCount);
 
+  /** Implements {@link TransferIdIndex#expectLookups}. */
+  void expectLookups(int bankId);
+
   default long[] findPositions(List<TransferKey> keys) {
     return findKeys(keys, new RangeSet(), Integer.MAX_VALUE).positions();
   }

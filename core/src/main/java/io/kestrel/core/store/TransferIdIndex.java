@@ -29,6 +29,9 @@ public interface TransferIdIndex {
   /** Returns each key's position, or one of the constants. Blocks; called by a worker. */
   long[] findPositions(List<TransferKey> keys);
 
+  /** Keeps look-ups of the bank's keys fast, even if this replica makes none for now. */
+  default void expectLookups(int bankId) {}
+
   /**
    * Replaces the {@link #UNRESOLVED} elements of {@code positions}, for the {@code keys} of one
    * bank. Called on the replica thread.

@@ -104,6 +104,11 @@ public final class RequestChecker<T extends RequestCheck> {
     }
   }
 
+  /** Any voter may have to check a home bank's requests, most likely when the load is highest. */
+  public void recordHomeBank(int bankId) {
+    index.expectLookups(bankId);
+  }
+
   private void scheduleSubmission() {
     if (getQueueSize() > 0 && !submitScheduled) {
       submitScheduled = true;

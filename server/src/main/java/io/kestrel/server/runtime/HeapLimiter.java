@@ -12,8 +12,8 @@ import javax.management.NotificationEmitter;
  * journal/long-histories.md.
  */
 public final class HeapLimiter {
-  /** Less would save little memory, and make full collections frequent. */
-  static final long MIN_LIMIT_BYTES = 192L << 20;
+  /** Above the live data of the highest rates, and of a million open reservations. */
+  static final long MIN_LIMIT_BYTES = 320L << 20;
 
   private static final int LIMIT_TO_LIVE_RATIO = 2;
 

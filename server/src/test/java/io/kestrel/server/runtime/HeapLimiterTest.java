@@ -17,7 +17,7 @@ class HeapLimiterTest {
   private static final int ARRAY_BYTES = 1 << 20;
 
   /** More than a survivor space holds, so that the arrays are promoted before they die. */
-  private static final int LIVE_ARRAY_COUNT = 48;
+  private static final int LIVE_ARRAY_COUNT = 96;
 
   private static final int TOTAL_ARRAY_COUNT = 3_000;
 

@@ -128,6 +128,11 @@ public final class FileIdStore implements IdStore, AutoCloseable {
   }
 
   @Override
+  public void expectLookups(int bankId) {
+    builder.recordQueriedBank(bankId);
+  }
+
+  @Override
   public RangeSet getUnindexedPositions() {
     return catalog.getView().unindexedPositions;
   }

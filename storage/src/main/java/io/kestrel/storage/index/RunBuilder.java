@@ -117,6 +117,11 @@ final class RunBuilder implements AutoCloseable {
     }
   }
 
+  /** Does the same for one bank. */
+  void recordQueriedBank(int bankId) {
+    isBankQueried[bankId & (SummaryFilter.BANK_SLOT_COUNT - 1)] = true;
+  }
+
   /** Thread-safe. */
   List<SummaryFilter> listSummaries() {
     long generation = catalog.getGeneration();

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * then costs one cache miss for all of them (journal/id-runs.md). One thread at a time adds keys,
  * and any thread may test them.
  *
- * <p>It omits the banks for which this process has made no look-up, such as those of other regions,
+ * <p>It omits the banks for which this process expects no look-up, such as those of other regions,
  * and passes all of their keys.
  */
 final class SummaryFilter {

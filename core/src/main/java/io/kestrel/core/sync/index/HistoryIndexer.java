@@ -98,6 +98,10 @@ public final class HistoryIndexer implements IndexCoverage {
     return lookup;
   }
 
+  void expectLookups(int bankId) {
+    store.expectLookups(bankId);
+  }
+
   @Override
   public boolean isOwnClusterComplete() {
     return !isInvalid && skippedIds.positions().containsAll(store.getGaps());

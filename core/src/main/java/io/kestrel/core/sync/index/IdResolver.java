@@ -103,6 +103,11 @@ public final class IdResolver implements TransferIdIndex {
   }
 
   @Override
+  public void expectLookups(int bankId) {
+    indexer.expectLookups(bankId);
+  }
+
+  @Override
   public void resolvePositions(
       List<TransferKey> keys, long[] positions, BooleanSupplier isNeeded, Runnable onFinished) {
     int bankId = keys.getFirst().bankId();
