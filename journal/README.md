@@ -173,6 +173,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A restored voter deleted the last copy of archived entries](bugs/restored-voter-deletes-last-copy.md)
 - [A recovery stopped at a damaged segment that another source had intact](bugs/recovery-ignores-intact-copy.md)
 - [A backlog of retries of archived transfers never ended](bugs/archived-retries-never-end.md)
+- [An idle operator could submit no command while the archive was down](bugs/idle-client-needs-archive.md)
 - [A damaged object stopped offline commands although another archive had it](bugs/damaged-object-stops-offline-commands.md)
 - [`status --wait` released the last copy of a lost archive](bugs/status-ignores-lost-archive.md)
 - [A restored ledger checks no keys of a next configuration (ruled out)](bugs/restored-ledger-accepts-any-keys.md)

@@ -79,6 +79,9 @@ public final class RegionConnection implements AutoCloseable {
     this.networkId = builder.genesis.getNetworkId();
     this.timeout = builder.settings.timeout();
     this.releaseRuntime = releaseRuntime;
+    if (builder.skipsConsistencyProof) {
+      core.getTrustedState().clearReadHead();
+    }
     core.start();
   }
 
@@ -192,6 +195,7 @@ public final class RegionConnection implements AutoCloseable {
     private List<String> bootstrapAddresses = List.of();
     private @Nullable ClientStateStore stateStore;
     private ClientSettings settings = ClientSettings.DEFAULT;
+    private boolean skipsConsistencyProof;
 
     private Builder(Genesis genesis, String regionName) {
       Names.validateName("regionName", regionName);
@@ -238,6 +242,16 @@ public final class RegionConnection implements AutoCloseable {
     /** Keeps that state in another store, such as the application's database. */
     public Builder stateStore(ClientStateStore store) {
       stateStore = store;
+      return this;
+    }
+
+    /**
+     * Accepts the first read without the proof that it extends the stored state's ledger. Replicas
+     * need the entries at that ledger's end for it, which may be in an unreachable archive. The
+     * read is still certified and at least as long, but would not reveal a fork by over f voters.
+     */
+    public Builder skipConsistencyProof(boolean isSkipped) {
+      skipsConsistencyProof = isSkipped;
       return this;
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.entry.TopologyEntry;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.merkle.MerkleHashes;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.protocol.receipt.Receipt;
 import java.io.IOException;
@@ -72,6 +73,11 @@ public final class TrustedState {
 
   public TreeHead getLastReadHead() {
     return lastReadHead;
+  }
+
+  /** Lets the next read omit its consistency proof. It must still reach the verified size. */
+  public void clearReadHead() {
+    lastReadHead = new TreeHead(0, MerkleHashes.EMPTY_ROOT);
   }
 
   public void advanceReadHead(TreeHead head) {

@@ -34,7 +34,8 @@ public record ClientProfile(
     @Nullable Integer bankId,
     int keyId,
     List<String> seedAddresses,
-    Path stateFile) {
+    Path stateFile,
+    boolean skipsConsistencyProof) {
   private static final int MAX_SEED_COUNT = 64;
   private static final List<String> KEYS =
       List.of("genesis", "region", "key_file", "bank_id", "key_id", "seed_addresses", "state_file");
@@ -63,7 +64,8 @@ public record ClientProfile(
                     seeds.getElements(0, MAX_SEED_COUNT).stream()
                         .map(TomlValue::getAddress)
                         .toList()),
-        stateFile.isMissing() ? Path.of(file + ".state") : stateFile.getPath(directory));
+        stateFile.isMissing() ? Path.of(file + ".state") : stateFile.getPath(directory),
+        /* skipsConsistencyProof= */ false);
   }
 
   private static KeyLocation parseKey(TomlValue value, Path directory) {
@@ -80,12 +82,26 @@ public record ClientProfile(
 
   public ClientProfile withRegion(String regionName) {
     return new ClientProfile(
-        file, genesisFile, regionName, key, bankId, keyId, seedAddresses, stateFile);
+        file,
+        genesisFile,
+        regionName,
+        key,
+        bankId,
+        keyId,
+        seedAddresses,
+        stateFile,
+        skipsConsistencyProof);
   }
 
   public ClientProfile withMoreSeeds(List<String> addresses) {
     List<String> seeds = Stream.concat(seedAddresses.stream(), addresses.stream()).toList();
-    return new ClientProfile(file, genesisFile, region, key, bankId, keyId, seeds, stateFile);
+    return new ClientProfile(
+        file, genesisFile, region, key, bankId, keyId, seeds, stateFile, skipsConsistencyProof);
+  }
+
+  ClientProfile withConsistencyProofSkipped(boolean isSkipped) {
+    return new ClientProfile(
+        file, genesisFile, region, key, bankId, keyId, seedAddresses, stateFile, isSkipped);
   }
 
   public Signer readSigner() throws IOException {
@@ -107,6 +123,7 @@ public record ClientProfile(
           .seedAddresses(seedAddresses)
           .settings(settings)
           .stateFile(stateFile)
+          .skipConsistencyProof(skipsConsistencyProof)
           .open();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

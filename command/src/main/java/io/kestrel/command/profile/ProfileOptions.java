@@ -14,6 +14,12 @@ public final class ProfileOptions {
       description = "The client profile. Default: the file that KESTREL_PROFILE names.")
   private @Nullable Path profileFile;
 
+  @Option(
+      names = "--skip-consistency-proof",
+      description =
+          "Read without the proof that the ledger extends the state file's, if an archive is down.")
+  private boolean skipsConsistencyProof;
+
   public boolean hasProfile() {
     return profileFile != null;
   }
@@ -24,6 +30,6 @@ public final class ProfileOptions {
           "no client profile: pass --profile FILE or set KESTREL_PROFILE; 'kestrel dev up' writes"
               + " samples to DIR/clients");
     }
-    return ClientProfile.read(profileFile);
+    return ClientProfile.read(profileFile).withConsistencyProofSkipped(skipsConsistencyProof);
   }
 }

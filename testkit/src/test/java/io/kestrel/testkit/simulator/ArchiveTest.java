@@ -1,19 +1,27 @@
 package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.AccountStatement;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Feed;
+import io.kestrel.client.Signer;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.Verified;
+import io.kestrel.client.state.ClientState;
+import io.kestrel.client.state.ClientStateStore;
 import io.kestrel.core.store.BalanceIndex;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
+import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.testkit.disk.SimulatedObjectStore;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -120,6 +128,43 @@ class ArchiveTest extends ArchiveScenarioSteps {
   }
 
   @Test
+  void idleClientReadsDuringAnOutageOfTheArchiveOnlyIfItSkipsOneConsistencyProof() {
+    startSmallNetwork(4);
+    var state = new MemoryStateStore();
+    long oldSize = awaitResult(readLedgerHead("early", state, false)).value().size();
+    SimulatedObjectStore store = setNewArchive(FRANKFURT);
+    growLedger(3_000);
+    waitUntilDropped(FRANKFURT, 2_700);
+    store.setDown(true);
+    // A restart drops the entries that are still in memory.
+    for (SimulatedReplica voter : simulation.getVoters(FRANKFURT)) {
+      restartReplica(voter);
+      waitUntilVoting(voter);
+    }
+
+    var strictRead = readLedgerHead("strict", state, false);
+    runUntil("the end of the read", strictRead::isDone);
+
+    assertThatThrownBy(strictRead::join)
+        .hasMessageContainingAll("size=" + oldSize, "--skip-consistency-proof");
+    assertThat(awaitResult(readLedgerHead("skipping", state, true)).value().size())
+        .isGreaterThan(2_700);
+    assertThat(awaitResult(readLedgerHead("later", state, false)).value().size())
+        .isGreaterThan(2_700);
+  }
+
+  private CompletableFuture<Verified<Checkpoint>> readLedgerHead(
+      String name, ClientStateStore state, boolean skipsProof) {
+    Signer signer =
+        Signer.create(FastSignatureScheme.INSTANCE, simulation.getKeys().getBankKey(BANK_ID));
+    return simulation
+        .openCustomConnection(
+            name, FRANKFURT, builder -> builder.stateStore(state).skipConsistencyProof(skipsProof))
+        .openBank(BANK_ID, 0, signer)
+        .getLedgerHead();
+  }
+
+  @Test
   void regionDropsNothingThatAnotherLacks() {
     startSmallNetwork(4, 4, 4);
     simulation.getReplicas(SAO_PAULO).forEach(SimulatedReplica::kill);
@@ -195,5 +240,19 @@ class ArchiveTest extends ArchiveScenarioSteps {
     source.setDown(true);
 
     assertServesAllEntries(getLeader(SINGAPORE));
+  }
+
+  private static final class MemoryStateStore implements ClientStateStore {
+    private @Nullable ClientState state;
+
+    @Override
+    public @Nullable ClientState load() {
+      return state;
+    }
+
+    @Override
+    public void save(ClientState newState) {
+      state = newState;
+    }
   }
 }

@@ -46,6 +46,13 @@ public final class Failures {
             .formatted(indexedSize, position));
   }
 
+  public static Failure createMissingConsistencyProof(long oldSize) {
+    return create(
+        ErrorCode.CATCHING_UP,
+        "this replica lacks the entries that prove its ledger to extend the client's of size=%d; use another replica, or if no archive serves them, pass --skip-consistency-proof once"
+            .formatted(oldSize));
+  }
+
   public static Failure createMissingHistory(long position) {
     return create(
         ErrorCode.CATCHING_UP,

@@ -139,7 +139,7 @@ public final class ProofPage {
         page.addConsistencyProof(FrameBytes.encode(hash));
       }
     } catch (MissingNodeException _) {
-      throw new CallException(Failures.createMissingHistory(oldSize - 1));
+      throw new CallException(Failures.createMissingConsistencyProof(oldSize));
     }
   }
 
