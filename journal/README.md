@@ -187,6 +187,8 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 
 ## Bugs of release 0.2.0
 
+- [`archive status` succeeded in a region that had missed a change](bugs/stale-archive-status.md)
+- [`ledger follow` accepted a cursor beyond the ledger](bugs/cursor-beyond-the-ledger.md)
 - [A look-up showed an entry beyond the prefix that it named](bugs/lookup-beyond-its-prefix.md)
 - [Cancelling a reserved payment was a conflict](bugs/cancelled-reservation-conflicts.md)
 - [The TypeScript client resent requests to a slow cluster](bugs/typescript-ignores-extra-delay.md)

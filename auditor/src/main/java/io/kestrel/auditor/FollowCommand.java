@@ -120,6 +120,11 @@ final class FollowCommand implements Callable<Integer> {
   private Verified<Checkpoint> copyNewEntries(
       ProfileConnection connection, Genesis genesis, LineSink sink) throws IOException {
     Verified<Checkpoint> head = connection.await(connection.getReader().getLedgerHead());
+    if (nextPosition > head.value().size() && !head.freshness().isStale()) {
+      throw new InputException(
+          "the cursor has position=%d, expected one below the current ledger_size=%d"
+              .formatted(nextPosition - 1, head.value().size()));
+    }
     PageReader<EntryReceipt> reader =
         new PageReader<>(
             nextPosition,

@@ -1,10 +1,16 @@
 package io.kestrel.cli.operator;
 
+import io.kestrel.client.Verified;
 import io.kestrel.client.internal.session.Failures;
+import io.kestrel.command.CommandFailure;
 import io.kestrel.command.Table;
 import io.kestrel.core.sync.archive.ArchiveStatus;
+import io.kestrel.protocol.receipt.Checkpoint;
+import io.kestrel.server.local.Polling;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -18,25 +24,30 @@ import tools.jackson.databind.node.MissingNode;
     name = "status",
     description = {
       "Show what each voter of a region reports about its archive.",
-      "The exit code is 1 if one reports a problem, damage or a refill."
+      "The exit code is 1 if one reports a problem, damage or a refill, or may have missed a"
+          + " change."
     },
     footer = "%nExample:%n  kestrel archive status --region lagos --profile operator.toml")
 final class ArchiveStatusCommand implements Callable<Integer> {
+  /** How long a voter may take to execute the cut of a current read. */
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(3);
+
   private record VoterRow(String name, ArchiveStatus archive) {}
 
   @Mixin private OperatorOptions options;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     List<VoterRow> rows;
     try (OperatorSession session = options.openSession()) {
-      rows =
-          RegionStatus.summarize(
-                  session.getRegion(), options.timeout.await(session.getOperator().getStatus()))
-              .voters()
-              .stream()
-              .map(voter -> new VoterRow(voter.name(), parseStatus(voter.details())))
-              .toList();
+      OptionalLong currentSize = findCurrentSize(session);
+      var _ =
+          Polling.waitUntil(
+              () ->
+                  readVoters(session).stream()
+                      .noneMatch(voter -> isBehind(voter, currentSize.orElse(0))),
+              CATCH_UP_TIMEOUT);
+      rows = readVoters(session).stream().map(voter -> createRow(voter, currentSize)).toList();
     }
     Table table =
         new Table(
@@ -58,11 +69,51 @@ final class ArchiveStatusCommand implements Callable<Integer> {
         : ExitCode.SOFTWARE;
   }
 
+  /** Returns the size of a current ledger, unless no quorum of the region confirms one. */
+  private OptionalLong findCurrentSize(OperatorSession session) {
+    try {
+      Verified<Checkpoint> head = options.timeout.await(session.getOperator().getLedgerHead());
+      return head.freshness().isStale()
+          ? OptionalLong.empty()
+          : OptionalLong.of(head.value().size());
+    } catch (CommandFailure _) {
+      return OptionalLong.empty();
+    }
+  }
+
+  private List<RegionStatus.VoterRow> readVoters(OperatorSession session) {
+    return RegionStatus.summarize(
+            session.getRegion(), options.timeout.await(session.getOperator().getStatus()))
+        .voters();
+  }
+
+  private static boolean isBehind(RegionStatus.VoterRow voter, long minLedgerSize) {
+    return voter.ledgerSize() != null && voter.ledgerSize() < minLedgerSize;
+  }
+
+  /**
+   * A voter that lacks entries may have missed a change of the archive, and still use the former
+   * one.
+   */
+  private static VoterRow createRow(RegionStatus.VoterRow voter, OptionalLong currentSize) {
+    boolean isCurrent = currentSize.isPresent() && !isBehind(voter, currentSize.getAsLong());
+    return new VoterRow(
+        voter.name(),
+        parseStatus(
+            voter.details(), isCurrent ? "" : "its ledger may be stale; keep any former archive"));
+  }
+
   static ArchiveStatus parseStatus(@Nullable JsonNode details) {
+    return parseStatus(details, "");
+  }
+
+  /** {@code defaultProblem} applies if the voter reports none. */
+  private static ArchiveStatus parseStatus(@Nullable JsonNode details, String defaultProblem) {
     JsonNode node = details == null ? MissingNode.getInstance() : details.at("/sync/archive");
+    String problem = Failures.sanitizeText(node.path("problem").asString("it did not answer"));
     return new ArchiveStatus(
         Failures.sanitizeText(node.path("location").asString("")),
-        Failures.sanitizeText(node.path("problem").asString("it did not answer")),
+        problem.isEmpty() ? defaultProblem : problem,
         node.path("retained_entry_count").asLong(0),
         node.path("held_size").asLong(0),
         node.path("retention_floor").asLong(0),

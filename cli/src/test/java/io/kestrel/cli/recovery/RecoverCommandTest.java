@@ -448,6 +448,16 @@ class RecoverCommandTest {
                 "ledger", "follow", "--once", "--profile", network.getFile("auditor.toml")))
         .startsWith(Files.readString(file).strip());
     assertFailure(followLedger(network, network.getFile("bank.toml")), "has other content");
+    String networkId = GenesisFile.read(network.getGenesisFile()).getNetworkId().toString();
+    assertFailure(
+        CommandResult.runCommand(
+            "ledger",
+            "follow",
+            "--once",
+            "--after=999999:" + networkId.substring(0, 16),
+            "--profile",
+            network.getFile("auditor.toml")),
+        "expected one below the current ledger_size");
   }
 
   private static CommandResult followLedger(EmbeddedNetwork network, Path file) {
