@@ -20,9 +20,6 @@ final class BankThrottle {
   /** A full congestion window throttles a bank with a third of the unordered bytes or more. */
   private static final int DOMINANT_SHARE_DIVISOR = 3;
 
-  /** A whole congestion window in one batch would be late by its transmission time alone. */
-  private static final int MIN_BATCHES_PER_WINDOW = 8;
-
   /** A follower allows for a leader whose windows are smaller than its own by this factor. */
   private static final double FOLLOWER_TOLERANCE = 1.5;
 
@@ -89,7 +86,7 @@ final class BankThrottle {
     long totalBytes = unordered.totalBytes + selected.totalBytes;
     long windowBytes = computeCongestionWindowBytes();
     if (isDominant(bankBytes, totalBytes)
-        && selected.getBankBytes(bankId) >= windowBytes / MIN_BATCHES_PER_WINDOW) {
+        && selected.getBankBytes(bankId) >= window.computeBatchBytes(windowBytes)) {
       return false;
     }
     int bankCount = Math.max(unordered.bytesByBankId.size(), selected.bytesByBankId.size());

@@ -3,6 +3,7 @@ package io.kestrel.core.pool;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Delay-based congestion control: how many bytes of requests the own chain may have unordered.
@@ -21,8 +22,11 @@ final class OrderingWindow {
   /** Timely cuts increase the congestion window by a quarter per ordering delay. */
   private static final int GROWTH_DIVISOR = 4;
 
-  /** A cut is late if its delay exceeds the base delay by more than this. */
+  /** A cut is late if its delay exceeds the base delay by more than this, on idle cores. */
   private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+
+  /** A whole congestion window in one batch would be late by its transmission time alone. */
+  private static final int MIN_BATCHES_PER_WINDOW = 8;
 
   /** How long the peak rate, and the congestion window after a late cut, stay in effect. */
   private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -39,9 +43,10 @@ final class OrderingWindow {
   private static final long EXEMPTION_LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(2);
 
   private final long horizonNanos;
+  private final LongSupplier pacingDelayNanos;
   private final Deque<Sample> samples = new ArrayDeque<>();
 
-  /** The sum of {@link #samples}, which span the base delay plus {@link #MAX_QUEUE_NANOS}. */
+  /** The sum of {@link #samples}, which span the base delay plus {@link #getMaxQueueNanos}. */
   private long deliveredBytes;
 
   private long baseDelayNanos;
@@ -64,14 +69,21 @@ final class OrderingWindow {
 
   private record Sample(long orderedNanos, long sizeBytes) {}
 
-  /** Creates a chain window of the bytes that the peak rate orders in {@code horizonNanos}. */
-  OrderingWindow(long horizonNanos, long nowNanos) {
+  /**
+   * Creates a chain window of the bytes that the peak rate orders in {@code horizonNanos}.
+   *
+   * @param pacingDelayNanos what a shortage of CPU adds to a transfer's path. Both windows allow for
+   *     it, since it comes from no link, and a smaller window would not lower it.
+   */
+  OrderingWindow(long horizonNanos, LongSupplier pacingDelayNanos, long nowNanos) {
+    this.pacingDelayNanos = pacingDelayNanos;
     this.periodStartNanos = nowNanos;
     this.horizonNanos = horizonNanos;
   }
 
   long getChainWindowBytes() {
-    return Math.max(MIN_CHAIN_WINDOW_BYTES, (long) (peakBytesPerNano * horizonNanos));
+    long windowNanos = horizonNanos + 2 * pacingDelayNanos.getAsLong();
+    return Math.max(MIN_CHAIN_WINDOW_BYTES, (long) (peakBytesPerNano * windowNanos));
   }
 
   /**
@@ -96,10 +108,19 @@ final class OrderingWindow {
    */
   long computeOverdueWindowBytes(long ageNanos, long nowNanos) {
     // The rate that was ordered until now continues, since the cause may be a change of leader.
-    double bytesPerNano = (double) deliveredBytes / (baseDelayNanos + MAX_QUEUE_NANOS);
-    return nowNanos < baseExpiryNanos && ageNanos > baseDelayNanos + MAX_QUEUE_NANOS / 2
+    double bytesPerNano = (double) deliveredBytes / (baseDelayNanos + getMaxQueueNanos());
+    return nowNanos < baseExpiryNanos && ageNanos > baseDelayNanos + getMaxQueueNanos() / 2
         ? Math.max(MIN_CONGESTION_WINDOW_BYTES, (long) (EXEMPTION_FACTOR * bytesPerNano * ageNanos))
         : Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns the part of a congestion window that one batch may carry. It grows with the tolerated
+   * queue, since a longer batch interval leaves fewer batches for each window.
+   */
+  long computeBatchBytes(long windowBytes) {
+    double share = (double) getMaxQueueNanos() / MAX_QUEUE_NANOS / MIN_BATCHES_PER_WINDOW;
+    return (long) (Math.min(share, 1) * windowBytes);
   }
 
   /** Returns the congestion window of a leader that has measured somewhat longer delays. */
@@ -122,18 +143,22 @@ final class OrderingWindow {
     baseDelayNanos = nowNanos < baseExpiryNanos ? Math.min(baseDelayNanos, delayNanos) : delayNanos;
     recordDelivery(sizeBytes, nowNanos);
     long queueNanos = delayNanos - baseDelayNanos;
-    if (queueNanos > MAX_QUEUE_NANOS / 2) {
+    if (queueNanos > getMaxQueueNanos() / 2) {
       possibleCongestionExpiryNanos = nowNanos + BASE_LIFETIME_NANOS;
     } else {
       baseExpiryNanos = nowNanos + BASE_LIFETIME_NANOS;
     }
-    if (queueNanos <= MAX_QUEUE_NANOS) {
+    if (queueNanos <= getMaxQueueNanos()) {
       maxLateDelayNanos = 0;
       congestionWindowBytes += sizeBytes / GROWTH_DIVISOR;
     } else {
       recordLateCut(delayNanos, nowNanos);
     }
     updateSustainedRate(sizeBytes, nowNanos);
+  }
+
+  private long getMaxQueueNanos() {
+    return MAX_QUEUE_NANOS + pacingDelayNanos.getAsLong();
   }
 
   private double computeSustainedRate(long nowNanos) {
@@ -160,7 +185,7 @@ final class OrderingWindow {
     lateSinceNanos = maxLateDelayNanos == 0 ? nowNanos : lateSinceNanos;
     // After a stall, such as a change of leader, each cut is less late than the previous one.
     boolean isQueueGrowing =
-        delayNanos > maxLateDelayNanos && nowNanos - lateSinceNanos >= MAX_QUEUE_NANOS;
+        delayNanos > maxLateDelayNanos && nowNanos - lateSinceNanos >= getMaxQueueNanos();
     maxLateDelayNanos = Math.max(maxLateDelayNanos, delayNanos);
     if (nowNanos - lateSinceNanos >= DRAIN_DELAY_COUNT * maxLateDelayNanos) {
       // A smaller window did not lower the delay, so its cause is a slower path or another chain.
@@ -175,7 +200,7 @@ final class OrderingWindow {
   }
 
   private void recordDelivery(long sizeBytes, long nowNanos) {
-    long spanNanos = baseDelayNanos + MAX_QUEUE_NANOS;
+    long spanNanos = baseDelayNanos + getMaxQueueNanos();
     samples.addLast(new Sample(nowNanos, sizeBytes));
     deliveredBytes += sizeBytes;
     while (nowNanos - samples.getFirst().orderedNanos() >= spanNanos) {

@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +78,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
       WriteAvailability availability,
       IndexCoverage coverage,
       RequestRouter router,
+      LongSupplier pacingDelayNanos,
       ReplicaSettings settings,
       Environment environment) {
     this.identityKey = identityKey;
@@ -94,7 +96,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     this.relayBudgets = new RelayBudgets(scheduler);
     this.throttle =
         new BankThrottle(
-            new OrderingWindow(settings.orderingTimeoutNanos() / 2, scheduler.getMonotonicNanos()),
+            new OrderingWindow(settings.orderingTimeoutNanos() / 2, pacingDelayNanos, scheduler.getMonotonicNanos()),
             scheduler);
     this.overdueRequests = new OverdueRequests(table, router, throttle, this::isAwaitingBatch);
     this.capacity = new PoolCapacity(table, recentIds, overdueRequests, throttle);

@@ -211,6 +211,7 @@ final class Ordering {
         availability,
         coverage,
         router,
+        pacer::getExtraDelayNanos,
         settings,
         environment);
   }

@@ -9,7 +9,7 @@ class OrderingWindowTest {
   private static final long BYTES_PER_MILLISECOND = 20_000;
   private static final long CUT_INTERVAL_MILLIS = 10;
 
-  private final OrderingWindow window = new OrderingWindow(MILLISECONDS.toNanos(700), 0);
+  private final OrderingWindow window = new OrderingWindow(MILLISECONDS.toNanos(700), () -> 0, 0);
   private long nowNanos;
 
   @Test

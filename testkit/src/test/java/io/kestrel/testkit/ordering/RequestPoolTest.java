@@ -527,6 +527,7 @@ class RequestPoolTest {
                 settings,
                 new RecordingNetwork(),
                 scheduler),
+            () -> 0,
             settings,
             environment);
     harness.chains.addListener(created);

@@ -130,6 +130,19 @@ class BackPressureDeadlineTest {
   }
 
   @Test
+  void delaysOfACpuShortageThrottleNoBank() {
+    startNetwork(SINGAPORE);
+    simulation.getReplicas().forEach(replica -> replica.setCpuPressurePercent(1_000));
+    simulation.runFor(Duration.ofSeconds(4));
+    submitTransfers(PEAK_PER_SECOND / 2, 1);
+    simulation.getReplicas().forEach(replica -> replica.starveCpu(Duration.ofMillis(80)));
+
+    submitTransfers(PEAK_PER_SECOND / 2, 4);
+
+    assertThat(heavyLatency.awaitMaxMillis()).isLessThan(otherLatency.awaitMaxMillis() + 400);
+  }
+
+  @Test
   void backlogOfACoordinatorChangeMeetsTheFailoverDeadline() {
     startNetwork(SINGAPORE);
     submitTransfers(PEAK_PER_SECOND, 1);
