@@ -24,8 +24,8 @@ final class FailureDetector {
 
   private static final int MIN_TICKS_PER_TIMEOUT = 7;
   private static final int RETRANSMISSIONS_PER_TIMEOUT = 4;
-  private static final int SILENCE_DIVISOR = 4;
-  private static final int SILENT_ROUND_COUNT = 3;
+  private static final int SILENCE_DIVISOR = 6;
+  private static final int SILENT_ROUND_COUNT = 5;
   private static final int SMOOTHING_ROUND_COUNT = 8;
   private static final int ANSWER_DIVISOR = 10;
   private static final int GRACE_DIVISOR = 16;

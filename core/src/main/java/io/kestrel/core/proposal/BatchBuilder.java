@@ -20,6 +20,7 @@ import io.kestrel.core.runtime.Stage;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.BatchHeader;
+import io.kestrel.protocol.batch.MergeFields;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.membership.Configuration;
@@ -125,6 +126,12 @@ public final class BatchBuilder {
       proposedHash = null;
     }
     if (wasLastBatchFull && getOldestRequestNanos(chain) != Long.MAX_VALUE) {
+      return lastBuildNanos;
+    }
+    // A change of coordinator takes three such batches in series, and nothing commits meanwhile.
+    MergeFields tipMerge = chain.getTip().header().merge();
+    if (plan.merge().term() != tipMerge.term()
+        || plan.merge().acceptedCut().term() != tipMerge.acceptedCut().term()) {
       return lastBuildNanos;
     }
     long intervalNanos = pacer.getIntervalNanos();
