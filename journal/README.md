@@ -184,6 +184,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A failing look-up delays all transfers of a bank with a history](bugs/history-check-blocks-queue.md)
 - [One transfer stopped all submissions of a connection (fixed)](bugs/unsubmittable-transfer-blocks-connection.md)
 - [An interrupted claim made a payment conflict with itself](bugs/interrupted-claim-burns-payment.md)
+- [Two windows throttled the largest distant region while CPU was short](bugs/windows-throttle-under-cpu-shortage.md)
 
 ## Bugs of release 0.2.0
 

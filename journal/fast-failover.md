@@ -74,3 +74,23 @@ The column "after" was measured with that timer, so the last row's gain no longe
 
 **Both goals are missed,** and neither change was run on separate machines. A bank whose own voter is the silent one also needs up to 400 ms to notice.
 The coordinator's 375 ms were kept, since they must exceed a change of its leader.
+
+## A shorter silence where rounds are short
+
+The limit was T/4 plus three mean rounds. It is now T/6 plus five: 170 instead of 214 ms with rounds of 9 ms, and about the same with the 25 ms of 12 shared cores. Slower rounds now get more time than before.
+A batch that joins a term, or makes or accepts its first cut, no longer waits for the batch interval.
+
+| highest latency, ms; simulated, the default 38 voters, 500 transfers/s | before, 12 seeds | after, the first 6 |
+| --- | --- | --- |
+| Frankfurt's leader goes silent | 455 to 477 | 404 to 437 |
+| Singapore's leader goes silent | 469 to 485 | 411 to 444 |
+| Frankfurt is lost | 1,126 to 1,206 | 1,111 to 1,181 |
+
+**The simulator does not reproduce the 788 ms of separate machines,** at this size either, and these changes were not run there. By arithmetic they give about 740 and 1,260 ms, so both goals are still missed.
+[An earlier timeline](draining.md#timelines-and-what-still-limits-each-row) from such machines has the rest: about 130 ms for the locked batch and the backlog, and the SDK's resend if the leader served it. Simulated tasks take no time.
+
+A lost coordinator is near its floor. In one trace, the worst transfer was 148 ms old at the fault, the last cut arrived at 68 to 113 ms, and the silence took 375 more.
+The request, the promise, the cut and its acceptance then crossed the world in 510 ms. Only a shorter silence, which a pause of 400 ms would exceed, or a request that is also a promise could remove more.
+
+On 14 shared cores at 5,000 transfers/s, one silent Singapore leader delayed São Paulo and Lagos by 1.2 s. The simulator had at most 606 ms when the leader's last batches missed those regions.
+We suspect that late echoes made their links count as full, which stops the urgent repair. That was not traced.

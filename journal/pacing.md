@@ -94,3 +94,19 @@ Singapore has a floor of 245 ms. These are the means of its stages, with a repla
 | median at the bank | 354 | 919 |
 
 Timing the cuts by one region's batches cannot help: all four other regions have a floor of 240 to 250 ms, and each has its own phase. On 12 cores, agreements fill most of the interval, so there is no idle time to align.
+
+## Below the cap on 12 cores
+
+With the pacer at its cap, about 2 of 12 cores stay idle: the pressure comes from 38 replicas that wake up for the same cut. So we expected a shorter interval to pay.
+Variants alternated every 6 s in `peak.toml` without events, on tmpfs, beside a busy machine. A cell is Singapore's median second, over three turns.
+
+| variant | p50 / p99, ms | its agreement, ms | pressure |
+| --- | --- | --- | --- |
+| 100 ms, in three runs | 549 / 645; 568 / 736; 508 / 607 | 30; 40; 26 | 2.7; 3.9; 2.2 |
+| 75 ms, second run | 615 / 751 | 45 | 3.7 |
+| 55 ms, second run | 706 / 901 | 55 | 4.5 |
+| seven bundles per interval instead of three, second run | 544 / 646 | 32 | 2.9 |
+| background threads and compilers at nice 10, first run | 530 / 641 | 26 | 2.1 |
+| time slices of 0.3 ms for the other threads, first run | 740 / 928 | 51 | 3.6 |
+
+Agreements slow down by more than the waits shrink, so the cap stays. In the third run, which had no variants, Singapore's mean was 27 ms in the SDK, 96 until the certificate, 377 until execution and 19 for the receipt.

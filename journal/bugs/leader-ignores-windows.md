@@ -18,7 +18,10 @@ The voter still votes, since the cuts that would drain the queue may need its cl
 
 The chain reaches about 2.7 times the smallest window before any leader sees the queue, so a lower factor would blame correct ones.
 
-**Open.** In the remaining seed, the third region's own receipts take 850 ms. No commit waits for that region, so no sender sees its queue. The other two regions have recovered by then.
-A liar can also stay just under three times the windows.
+**The remaining seed.** There the third region's own receipts took 850 ms. We blamed the liar's queue, which no sender sees, since no commit waits for that region. A trace refuted that: the region had recovered 0.5 s after the change of leader.
+Its relay then moved from the old leader to the new one, received the chain twice for 300 ms, and filled its link again. The first queue had fallen into the route's setup time, where it is remembered for only 375 ms.
+A relay now keeps a sender that delivers for two minutes after any queue on its path. That costs one local message per batch.
 
-**Tests.** `BackPressureDeadlineTest.overloadDelaysOnlyItsSourceAlthoughTheLeaderIgnoresTheWindows` passes. `everyRegionRecoversAtOnceFromALeaderThatIgnoredTheWindows` has that seed, and is expected to fail.
+**Limit.** A liar can stay just under three times the windows.
+
+**Test.** `BackPressureDeadlineTest.overloadDelaysOnlyItsSourceAlthoughTheLeaderIgnoresTheWindows`, whose seed 3 fails without the second fix.

@@ -21,6 +21,7 @@ final class RoundTripTable {
   private static final int BASE_DRIFT_SAMPLE_COUNT = 256;
 
   private static final TimingPolicy POLICY = TimingPolicy.DEFAULT;
+  private static final long CONGESTION_RETENTION_NANOS = 4 * POLICY.penaltyNanos();
 
   private final PeerDirectory directory;
   private final Scheduler scheduler;
@@ -43,7 +44,7 @@ final class RoundTripTable {
   RoundTripTable(PeerDirectory directory, Scheduler scheduler) {
     this.directory = directory;
     this.scheduler = scheduler;
-    this.congestedClusterIds = new ExpiringSet<>(scheduler, 4 * POLICY.penaltyNanos());
+    this.congestedClusterIds = new ExpiringSet<>(scheduler, CONGESTION_RETENTION_NANOS);
   }
 
   void recordEcho(PublicKey peerKey, long sentNanos) {
@@ -145,6 +146,13 @@ final class RoundTripTable {
   /** Returns whether a path from {@code clusterId} had a queue in the last minutes. */
   boolean wasRecentlyCongested(int clusterId) {
     return congestedClusterIds.contains(clusterId);
+  }
+
+  /** Does the same for one path, and also counts a queue during its setup. */
+  boolean hadRecentQueue(PublicKey peer) {
+    Entry entry = entriesByPeer.get(peer);
+    return entry != null
+        && scheduler.getMonotonicNanos() < entry.congestedUntilNanos + CONGESTION_RETENTION_NANOS;
   }
 
   void removeExpiredEntries() {

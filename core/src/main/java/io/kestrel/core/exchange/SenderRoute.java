@@ -156,7 +156,10 @@ final class SenderRoute {
                 || leaderBackoff.isRetryDue(scheduler.getMonotonicNanos()));
     if (sender != null
         && relays.contains(sender)
-        && (sender.equals(leader) == senderLeads || isLinkFull())) {
+        && (sender.equals(leader) == senderLeads
+            || isLinkFull()
+            // The leader would save one local message, and the move sends batches twice.
+            || (senderLeads && isDelivering() && roundTrips.hadRecentQueue(sender)))) {
       return false;
     }
     sender = senderLeads ? leader : selectFollower(chain, attempt);

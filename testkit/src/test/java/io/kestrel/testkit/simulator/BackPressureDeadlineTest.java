@@ -16,7 +16,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.commons.support.ReflectionSupport;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The latency of the other banks while one bank submits far more than they do. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -69,7 +68,7 @@ class BackPressureDeadlineTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 1, 2})
+  @ValueSource(longs = {0, 1, 2, 3})
   void overloadDelaysOnlyItsSourceAlthoughTheLeaderIgnoresTheWindows(long seed)
       throws ReflectiveOperationException {
     startNetwork(seed);
@@ -84,15 +83,6 @@ class BackPressureDeadlineTest {
     submitTransfers(OVERLOAD_PER_SECOND, 0.8);
 
     assertThat(otherLatency.awaitMaxMillis()).isLessThan(500);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "no sender sees the queue of a region that no commit waits for",
-      withExceptions = AssertionError.class)
-  void everyRegionRecoversAtOnceFromALeaderThatIgnoredTheWindows()
-      throws ReflectiveOperationException {
-    overloadDelaysOnlyItsSourceAlthoughTheLeaderIgnoresTheWindows(3);
   }
 
   @Test
