@@ -72,8 +72,8 @@ final class OrderingWindow {
   /**
    * Creates a chain window of the bytes that the peak rate orders in {@code horizonNanos}.
    *
-   * @param pacingDelayNanos what a shortage of CPU adds to a transfer's path. Both windows allow for
-   *     it, since it comes from no link, and a smaller window would not lower it.
+   * @param pacingDelayNanos what a shortage of CPU adds to a transfer's path. Both windows allow
+   *     for it, since it comes from no link, and a smaller window would not lower it.
    */
   OrderingWindow(long horizonNanos, LongSupplier pacingDelayNanos, long nowNanos) {
     this.pacingDelayNanos = pacingDelayNanos;

@@ -96,7 +96,10 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     this.relayBudgets = new RelayBudgets(scheduler);
     this.throttle =
         new BankThrottle(
-            new OrderingWindow(settings.orderingTimeoutNanos() / 2, pacingDelayNanos, scheduler.getMonotonicNanos()),
+            new OrderingWindow(
+                settings.orderingTimeoutNanos() / 2,
+                pacingDelayNanos,
+                scheduler.getMonotonicNanos()),
             scheduler);
     this.overdueRequests = new OverdueRequests(table, router, throttle, this::isAwaitingBatch);
     this.capacity = new PoolCapacity(table, recentIds, overdueRequests, throttle);
