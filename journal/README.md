@@ -125,6 +125,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Capacity](capacity.md)
 - [The cost of a transfer in 0.4.0](cost-per-transfer.md)
 - [The disk's bandwidth, and what limits capacity after it](disk-bandwidth.md)
+- [Bytes per transfer on the disk, and the default heap](disk-bytes.md)
 - [Many reservations that expire at once](mass-expiry.md)
 - [Back-pressure](back-pressure.md)
 - [Separate machines](separate-machines.md)

@@ -231,3 +231,13 @@ Such a replica keeps only the keys that its own region's batches name. It report
 
 The pacer no longer adds its stretch to a large network's floor, so `PacingTest` expects an interval of 60 ms instead of 70 for ten regions at a pressure of 0.6. Its range is as narrow as before.
 Two cases of `SubmissionTest` advertise the same lingers through `linger_millis`, which replaced `extra_linger_millis`.
+
+## Bit packing and the larger survivor spaces
+
+| test | change |
+| --- | --- |
+| `AuditCommandTest.ledgerOfACrashedReplicaEndsAtItsLastWholeRequest` | It tears the last block by 100 bytes instead of 1,000, which now exceeded that block. |
+| `SealedSegmentTest.backfillStoresBlocksCompressedWhateverTheRequestsAlignment` | Its source has blocks that cannot be bit-packed, so they are still plain. The assertions are the same. |
+| `JoinProcessTest` | The history's size is that of a voter's files, instead of an estimate by Zstandard. |
+| `SaturatedDiskTest` | Entries must shrink without a saturated disk. The log itself no longer compresses; `LogRecordTest` checks its batches. |
+| `HeapLimiterTest` | It keeps 96 MiB live instead of 48, which a survivor space would now hold. Its bound follows from that. |
