@@ -82,5 +82,38 @@ The machine used 25.5 cores, and 24.6 before: replica threads 12.1, compilers 3.
   An array of chains, one plan instead of two, and no search for sources without a gap showed no measurable gain.
 - Each replica replaced 44 senders and started 48 datagram sessions, set-up included. That was not traced.
 
-**A replica at 25 × 40, by arithmetic,** at 11 rounds and 40,000 transfers a second: 4,500 signatures take 0.18 core, the rest of the rounds 0.15, transfers 0.07, banks' signatures 0.06 and the base 0.05.
-That is about 0.5 core, and 0.65 in the coordinator. If 17 of 40 voters attested to each commit, the mean would fall by 0.08 core. The attesters would save nothing, and the others would wait for one more message, so we did not build it.
+### A fixed interval of 130 ms
+
+**The guess that the cap wasted idle cores was wrong.** With the interval fixed at 130 ms, one run of `6552f49b` on a quiet 32-core machine used 27 cores, and replica threads waited five times as long as they ran.
+Agreements took 50 to 130 ms, so rounds still took about 190 ms. The p50 was 885 to 1,288 ms, and the p99 2.6 to 4.4 s. The cap stays.
+
+Six replicas were sampled for 50 s. A replica used 0.18 core:
+
+| share | work | grows with |
+| --- | --- | --- |
+| 15% | certificates, at about 60 µs a signature | clusters × quorum |
+| 15% | compilers | |
+| 12% | the datagram thread | clusters |
+| 6% | execution | transfers |
+| 6% | snapshots, scrubbing and indexes | accounts, transfers |
+| about 6% | keepalives of idle connections | replicas, after [a stall](bugs/snapshot-polls-share-targets.md) |
+
+The 44 replaced senders belong to the set-up, in which replicas start over half a minute and each refused connection moves a subscriber on. During the measurement there were 3.1 per replica, with two voters killed.
+
+Two waits had grown with the interval for no gain. The SDK lingered for half of it, and a follower sent a bundle every third: 208 ms together at the cap, for 1.4 transfers per signature instead of 1.1.
+A request's cost does not grow with the clusters, so both now follow the interval's stretch and not its floor: 46 ms at the cap, and 17 instead of 75 at the floor.
+The pacer also added its stretch to the floor, so moderate pressure cost a large network up to 70 ms per interval for a small share of its rounds. The floor is now only a lower limit.
+
+## Shared verification of certificates
+
+It is not needed with a core per replica. This is arithmetic for 25 × 40, at 11 rounds and 40,000 transfers a second, and 40 to 60 µs a signature:
+
+| cores per replica | outside the coordinator | in it |
+| --- | --- | --- |
+| signatures per round | 420: the cut, 12 acceptances, the own two quorums, and relayed batches | 700 |
+| their cost | 0.18 to 0.28 | 0.31 to 0.46 |
+| the rest of the rounds 0.15, transfers 0.07, banks' signatures 0.06, base 0.05 | 0.33 | 0.33 |
+| total | 0.51 to 0.61 | 0.64 to 0.79 |
+
+If 17 of 40 voters attested to each commit, the mean would fall by 0.08 to 0.12 core. The attesters would save nothing, and the others would wait for them and for one more message.
+In clusters of 4 it would save about 5% of a replica's time. We did not build it.

@@ -89,3 +89,12 @@ Neither the restart of a whole region nor the run with liars was repeated on rea
 | Forwarding a stalled chain | Kept: 792 ms against 450, in a run that also lacked four other rules. |
 
 `exchange`, `proposal` and `verification` therefore still have about 8,100 lines, against a goal of 7,873.
+A second reading found no unused code, and no further mode that the pacer or the timeout policy replaces. Reaching the goal would take all of these, so they stay:
+
+| candidate | lines, about | what it gains |
+| --- | --- | --- |
+| the coordinator as a backup for a late chain | 80 | [34 ms](exchange-repair.md) where a direct link is slower than the path through the coordinator |
+| the spare checker, and the suspension of attestations | 65 | [a sixth of the checks](bank-signature-checks.md#the-spare-checker), against f + 1 checkers |
+| a relay's announcement of a gap | 40 | no backup while parity repairs a [thin link](exchange-streams.md#with-tunnels) |
+| the checks' limit by recent throughput | 40 | busy workers during a long execution |
+| the exchange's own measure of late timers | 20 | fewer repairs in a large network that is short of CPU |
