@@ -241,3 +241,7 @@ Two cases of `SubmissionTest` advertise the same lingers through `linger_millis`
 | `JoinProcessTest` | The history's size is that of a voter's files, instead of an estimate by Zstandard. |
 | `SaturatedDiskTest` | Entries must shrink without a saturated disk. The log itself no longer compresses; `LogRecordTest` checks its batches. |
 | `HeapLimiterTest` | It keeps 96 MiB live instead of 48, which a survivor space would now hold. Its bound follows from that. |
+
+## Failover and back-pressure
+
+`FailoverDeadlineTest` expects the replacement of a silent leader outside the coordinator within 160 ms instead of 220. The expected failure of `BackPressureDeadlineTest` passes, and is seed 3 of the test that it called.

@@ -149,11 +149,11 @@ class FailoverDeadlineTest {
   }
 
   @Test
-  void silentLeaderOutsideTheCoordinatorIsReplacedWithin220Millis() {
+  void silentLeaderOutsideTheCoordinatorIsReplacedWithin160Millis() {
     startNetwork(1);
     simulation.findLeader(SINGAPORE).setPaused(true);
 
-    scenario.submitTransfers(FRANKFURT, Duration.ofMillis(220));
+    scenario.submitTransfers(FRANKFURT, Duration.ofMillis(160));
 
     assertThat(simulation.getLog().getCount("view_changed")).isEqualTo(3);
   }

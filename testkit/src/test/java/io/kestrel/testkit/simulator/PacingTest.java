@@ -2,7 +2,9 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.batch.BatchHeader;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,6 +28,29 @@ class PacingTest {
     assertThat(measureBatchesPerSecond(2)).isBetween(40L, 52L);
     assertThat(simulation.getLog().getCounts())
         .doesNotContainKeys("term_changed", "view_changed", "outcome_refused");
+  }
+
+  @Test
+  void changeOfCoordinatorWaitsForNoStretchedInterval() {
+    simulation.getBanks().startTraffic(90);
+    simulation.getReplicas().forEach(replica -> replica.setCpuPressurePercent(SATURATED_PERCENT));
+    simulation.runFor(Duration.ofSeconds(4));
+    simulation.getReplicas(0).forEach(SimulatedReplica::losePower);
+    List<BatchHeader> headers = new ArrayList<>();
+    simulation
+        .findLeader(1)
+        .getReplica()
+        .addChainListener((_, batch, _) -> headers.add(batch.getHeader()));
+
+    simulation.runUntil(
+        "cluster 2 has joined term 1",
+        () ->
+            headers.stream()
+                .anyMatch(header -> header.clusterId() == 2 && header.merge().term() == 1),
+        Duration.ofSeconds(10));
+    simulation.runFor(Duration.ofMillis(10));
+
+    assertThat(headers).anyMatch(header -> header.clusterId() == 1 && header.isCut());
   }
 
   @Test
