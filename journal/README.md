@@ -140,6 +140,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [JVM options](jvm-options.md)
 - [The cost of cold code](cold-code.md)
 - [The CPU time of the peak](cpu-at-peak.md)
+- [Accounting for 12 cores](cpu-accounting.md)
 - [JVM start](jvm-start.md)
 - [The start of a command](cli-start.md)
 - [Each feature through each interface](interface-timings.md)
