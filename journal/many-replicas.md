@@ -102,3 +102,8 @@ Each site held five regions, so 50 of the 300 region pairs had no delay and no l
 - After a restart in `many-regions.toml`, a region of four accepted writes only 15 s after its two voters had restarted. That run was not repeated for these steps.
 - The coordinator still verifies every certificate, though on workers.
 - A snapshot of a million accounts is the likely cause of the p99 peaks every 30 s, since all replicas take it at the same cut.
+
+## The question for separate machines
+
+On one machine, 142 replicas leave each a fifth of a core, so that run cannot tell whether 25 regions of 40 voters hold 500 ms with a core each, or how a region of 40 returns over links with loss.
+Five regions of 40 on 54 machines come first. They show whether a region of that size works, at a fifth of the cost. The run with 1,000 replicas follows only if they do.
