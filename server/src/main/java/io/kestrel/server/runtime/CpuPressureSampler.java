@@ -1,25 +1,42 @@
 package io.kestrel.server.runtime;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.util.function.DoubleSupplier;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Measures how long the calling thread waits for a core. Used on one thread. */
 final class CpuPressureSampler {
+  /**
+   * A thread also waits while a virtual core wakes up, or behind the thread that woke it. So the
+   * pressure is at most the cores' busy time over their idle time, divided by this. See
+   * journal/pacing.md.
+   */
+  private static final int LOAD_RATIO_DIVISOR = 3;
+
   private final Path statisticsFile;
+  private final DoubleSupplier loadSampler;
   private long totalRunNanos;
   private long totalWaitNanos;
 
-  CpuPressureSampler(Path statisticsFile) {
+  CpuPressureSampler(Path statisticsFile, DoubleSupplier loadSampler) {
+    this.loadSampler = loadSampler;
     this.statisticsFile = statisticsFile;
   }
 
   static CpuPressureSampler createForCallingThread() {
-    return new CpuPressureSampler(Path.of("/proc/thread-self/schedstat"));
+    CoreLoadSampler cores = new CoreLoadSampler(Path.of("/proc"));
+    // Only the JDK's load counts a container's quota, and only the other one an affinity mask.
+    OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    return new CpuPressureSampler(
+        Path.of("/proc/thread-self/schedstat"),
+        () -> Math.max(cores.sampleLoad(), system.getCpuLoad()));
   }
 
   /**
-   * Returns the time in the run queue since the previous call, in percent of the time on a core.
+   * Returns the time in the run queue since the previous call, in percent of the time on a core, as far as the cores' load explains it.
    * Returns 0 if the kernel has no such statistics.
    */
   long samplePercent() {
@@ -33,6 +50,8 @@ final class CpuPressureSampler {
     long waitNanos = Long.parseLong(fields[1]) - totalWaitNanos;
     totalRunNanos += runNanos;
     totalWaitNanos += waitNanos;
-    return runNanos <= 0 ? 0 : 100 * Math.max(0, waitNanos) / runNanos;
+    double load = loadSampler.getAsDouble();
+    long maxPercent = Math.round(100 * load / (1 - load) / LOAD_RATIO_DIVISOR);
+    return runNanos <= 0 ? 0 : Math.min(100 * Math.max(0, waitNanos) / runNanos, maxPercent);
   }
 }

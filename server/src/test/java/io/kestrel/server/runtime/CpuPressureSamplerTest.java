@@ -14,7 +14,7 @@ class CpuPressureSamplerTest {
   @Test
   void relatesTheWaitToTheRunTimeSinceThePreviousSample() throws IOException {
     Path file = Files.writeString(directory.resolve("schedstat"), "1000 250 7\n");
-    CpuPressureSampler sampler = new CpuPressureSampler(file);
+    CpuPressureSampler sampler = new CpuPressureSampler(file, () -> 1);
     assertThat(sampler.samplePercent()).isEqualTo(25);
 
     Files.writeString(file, "1100 550 9\n");
@@ -25,6 +25,37 @@ class CpuPressureSamplerTest {
 
   @Test
   void reportsNoPressureWithoutStatistics() {
-    assertThat(new CpuPressureSampler(directory.resolve("absent")).samplePercent()).isZero();
+    assertThat(new CpuPressureSampler(directory.resolve("absent"), () -> 1).samplePercent()).isZero();
+    assertThat(new CoreLoadSampler(directory).sampleLoad()).isOne();
+  }
+
+  @Test
+  void waitBesideIdleCoresIsLittlePressure() throws IOException {
+    Path file = Files.writeString(directory.resolve("schedstat"), "1000 900 7\n");
+
+    assertThat(new CpuPressureSampler(file, () -> 0.5).samplePercent()).isEqualTo(33);
+    assertThat(new CpuPressureSampler(file, () -> 0.9).samplePercent()).isEqualTo(90);
+  }
+
+  @Test
+  void loadCountsOnlyTheAllowedCoresSinceThePreviousSample() throws IOException {
+    Files.writeString(
+        Files.createDirectory(directory.resolve("self")).resolve("status"),
+        "Name:\tjava\nCpus_allowed:\t00000001,00000002\nCpus_allowed_list:\t1,32\n");
+    String template =
+        """
+        cpu  9 9 9 9 9 9 9 9 0 0
+        cpu0 0 0 0 %d 0 0 0 0 0 0
+        cpu1 %<d 0 0 100 0 0 0 0 %<d 0
+        cpu32 0 0 0 0 %d 0 0 %<d 0 0
+        intr 1 2
+        """;
+    CoreLoadSampler sampler = new CoreLoadSampler(directory);
+    Files.writeString(directory.resolve("stat"), template.formatted(0, 0));
+    assertThat(sampler.sampleLoad()).isZero();
+
+    Files.writeString(directory.resolve("stat"), template.formatted(100, 50));
+
+    assertThat(sampler.sampleLoad()).isEqualTo(0.75);
   }
 }
