@@ -110,3 +110,9 @@ Variants alternated every 6 s in `peak.toml` without events, on tmpfs, beside a 
 | time slices of 0.3 ms for the other threads, first run | 740 / 928 | 51 | 3.6 |
 
 Agreements slow down by more than the waits shrink, so the cap stays. In the third run, which had no variants, Singapore's mean was 27 ms in the SDK, 96 until the certificate, 377 until execution and 19 for the receipt.
+
+## Pressure beside idle cores
+
+On a contended 32-core machine, one run of `peak.toml` had an interval near 85 ms with 17 cores idle, and a median of 455 ms instead of 350. The run queue also counts the time that a virtual core takes to wake up.
+The pressure is now at most a third of busy over idle time, for the allowed cores or the container's quota, whichever is busier. That is 40 ms at a load of 55%, which was the best fixed interval on 32 cores, and the cap from 75%.
+The load alone would not do: cores that are full of work at idle priority delay no replica.

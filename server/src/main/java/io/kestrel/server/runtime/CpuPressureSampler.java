@@ -3,9 +3,9 @@ package io.kestrel.server.runtime;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.util.function.DoubleSupplier;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.DoubleSupplier;
 
 /** Measures how long the calling thread waits for a core. Used on one thread. */
 final class CpuPressureSampler {
@@ -29,15 +29,16 @@ final class CpuPressureSampler {
   static CpuPressureSampler createForCallingThread() {
     CoreLoadSampler cores = new CoreLoadSampler(Path.of("/proc"));
     // Only the JDK's load counts a container's quota, and only the other one an affinity mask.
-    OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    OperatingSystemMXBean system =
+        (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     return new CpuPressureSampler(
         Path.of("/proc/thread-self/schedstat"),
         () -> Math.max(cores.sampleLoad(), system.getCpuLoad()));
   }
 
   /**
-   * Returns the time in the run queue since the previous call, in percent of the time on a core, as far as the cores' load explains it.
-   * Returns 0 if the kernel has no such statistics.
+   * Returns the time in the run queue since the previous call, in percent of the time on a core, as
+   * far as the cores' load explains it. Returns 0 if the kernel has no such statistics.
    */
   long samplePercent() {
     String[] fields;

@@ -25,7 +25,8 @@ class CpuPressureSamplerTest {
 
   @Test
   void reportsNoPressureWithoutStatistics() {
-    assertThat(new CpuPressureSampler(directory.resolve("absent"), () -> 1).samplePercent()).isZero();
+    assertThat(new CpuPressureSampler(directory.resolve("absent"), () -> 1).samplePercent())
+        .isZero();
     assertThat(new CoreLoadSampler(directory).sampleLoad()).isOne();
   }
 
