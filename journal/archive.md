@@ -38,6 +38,7 @@ The handlers of calls needed no asynchronous code. The price is quadratic decodi
 | ID runs | archive runs of 2²² entries, or only the final ones of 2²⁷ | Final ones. A merge needs local inputs, and its output takes 3.6 GB either way. |
 
 So the disk is not flat below 134 million entries: the runs grow by 27 bytes per entry, and then fall to their filters.
+We kept that bound of 3.6 GB. Final runs of 2²⁵ would cut it to 0.9 GB, but after a year each new ID would test 60 archived filters instead of 15, and wait for the archive four times as often.
 
 ## The handover stays a poll
 

@@ -1,6 +1,6 @@
 # Compressed blocks and fetched ID runs
 
-The goal is 300 MB/s of uncompressed history at 40,000 transfers/s, indexes included, for at most 10% of the p99. **Both parts are missed.**
+The goal is 300 MB/s of uncompressed history at 40,000 transfers/s, indexes included, for at most 10% of the p99. **The first builds missed both parts.** [The last](#yielding-cores) meets either one on a shared machine, but not both at once.
 
 One run of `workloads/backfill.toml` at `205d10bb`, on a quiet machine of 32 cores, moved 7.3 GB in 75.5 s: 97 MB/s, with the throttle reaching its floor. The seconds' p99 rose from 400-900 ms to as much as 1,860 ms,
 and Singapore refused 4% of its transfers. All 39 replicas shared one disk, and a log sync took 32 ms. The disk is the suspect, but there is no control run without the joiner, with the earlier code, or with separate disks.
@@ -74,7 +74,35 @@ Our time limit ended the last two runs before their reports, so their records we
 The throttle does not see that a backfill's CPU use stretches the batch interval, which we suspect of doubling the median in the first row. Counting it showed no clear gain in one run, so it was not kept.
 **Both parts of the goal are still missed.**
 
+## Yielding cores
+
+Three regions of four voters on 12 cores showed why the p99 doubled. The throttle never acted, since the cuts were on time. The backfill raised the voters' CPU pressure, so they extended the batch interval, and transfers waited for batches.
+
+| CPU time per entry | joiner's workers | all sources' workers |
+| --- | --- | --- |
+| blocks compressed by their first source, at 40,000 transfers/s | 0.82 µs | about 0.5 µs |
+| blocks stored bit-packed, and sent as they are, at 2,000 transfers/s | 0.53 µs | 0.16 µs |
+
+The roofline is four SHA-256 blocks per entry, and half a block for its ID. In the second profile, hashing with the JDK's digest around it had about two thirds of the joiner's samples, and no other method over 5%.
+So 300 MB/s needs 1.8 such cores in the joiner and 0.5 in the sources. Fetched partitions of ID runs are now copied twice instead of five times at the source, and written directly; that was not timed alone.
+
+One run per row, at 40,000 transfers/s on tmpfs. Latencies are the median second's p99 in the joiner's region, for the 12 s before the join and during the backfill.
+
+| set-up | limit on the interval's extension | MB/s | p99, ms |
+| --- | --- | --- | --- |
+| 3 × 4 voters, 12 cores, 42 million entries, before bit-packing | none | 192 | 232, 467 |
+| the same, 31 million | 15 ms above the lowest of the last two minutes | 47 | 201, 247 |
+| the same | **40 ms above what lasts at the lowest rate** | 51 | 213, 234 |
+| `backfill.toml` with 66 million, 32 cores | none | 319 | lost: our time limit ended the run during its check |
+| the same, but the host withheld 85 CPU-seconds | **40 ms, as above** | 191 | 310, 315; at most 359 |
+
+**The first limit never left its floor.** A joiner's pacer starts at zero, so a machine that is always under some pressure looked disturbed for two minutes.
+The second takes its baseline from 3 s at the floor. On 12 cores it stayed near the floor too, so that machine has no room for a backfill. On 32 cores it acted three times: while the joiner compiled its code, and twice on reaching 400 MB/s, when the p99 rose by 14%.
+We kept it, since payments come before a join, and a machine with idle cores has no pressure.
+
+Idle scheduling priority was not tried. A thread that gets no core cannot reach a safepoint, so on a saturated machine each collection would stall its replica.
+
 ## Next
 
-- Run those controls. Make the throttle yield to the log's sync time too, and lower its floor, which now counts compressed bytes.
-- The throttle needs 6 s to open, after each installed snapshot.
+- Measure on separate machines, and `backfill.toml` on a disk. The 38 voters alone write about as much as that one disk takes.
+- The limit falls to its floor while the joiner compiles, and needs 10 s to open again. It also overshoots downward, from 400 to 134 MB/s.

@@ -71,6 +71,21 @@ The first version added all regions' keys, which took 173 ns per transfer at rep
 One later run, with [direct writes](direct-writes.md) and the JVM's loop optimizations, on two reserved cores, gave 224 ns per look-up, 19 for the append and 278 for building: 0.52 µs. It had no control run.
 The look-up of a recorded ID took 42 to 54 µs before the first merge and 91 to 132 µs after it, since merged rows are then read from the disk.
 
+## 750 million IDs
+
+One run of `IdIndexBenchmark` on one core, beside other work on that core and its disk. Look-ups cover the last 17 million IDs of each step. Storing took 0.27 to 0.43 µs.
+
+| million IDs | 75 | 150 | 225 | 300 | 375 | 450 | 525 | 600 | 675 | 750 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| runs at the end | 31 | 16 | 32 | 17 | 33 | 18 | 34 | 19 | 19 | 36 |
+| look-up of a new ID, CPU µs | 2.4 | 0.7 | 1.6 | 0.9 | 1.9 | 0.9 | 2.8 | 1.2 | 2.7 | 1.8 |
+| the same, elapsed | 7.7 | 1.4 | 5.2 | 4.0 | 2.9 | 1.9 | 6.1 | 1.8 | 4.6 | 3.8 |
+
+The aim of 5 µs holds at 750 million, and in CPU time at every size. The rest is waiting for the core, and for the reads after false matches.
+
+A recorded ID took 290 to 700 µs on that disk. Its directory and its block are two reads, which miss the page cache after a merge; the first figures of 22 to 39 µs were of cached rows.
+We left that. Caching merged rows takes 24 bytes of memory per ID and [CPU time for each new page](direct-writes.md), and a retry reads its old entry from the disk anyway.
+
 ## Certification
 
 | option | entries per certification | pending state | what a liar can do |

@@ -76,4 +76,4 @@ The suffix still needs the full audit, since unproved entries may repeat an old 
 The prefix must be hashed anyway, so that pass compares each old key with the suffix's keys in memory. Unlike the full audit, it does not build the runs that the suffix certifies; it checks their f + 1 signatures.
 If more than f disks are forged, only `--full-audit` still finds an invalid old entry.
 
-[200 million entries](../docs/sizing.md#long-histories) took 127 s, against the goal of 10 minutes. The earlier version was not run at that size, and the three changes were not timed separately.
+[200 million entries](../docs/sizing.md#long-histories) took 142 s with `inspect`, against the goal of 10 minutes. The earlier version was not run at that size, and the three changes were not timed separately.

@@ -259,3 +259,37 @@ A region of four with four changes an hour therefore needs 111 MB/s per joiner a
 | Restoring a backup before the admission | The backfill covers only the time since the backup, and any number of machines can be prepared at once. | `backup restore` exists, and audits the whole history first. The joiner still builds its ID index from the entries: 32 minutes for 750 million IDs. |
 | Shipping the ID index too | Removes that remainder. | An omitted ID would be recorded twice, so the index would need a certified digest. Not built. |
 | Keeping old segments in an archive that the region shares | The backfill stops growing. | It changes the invariant that f + 1 replicas of a region hold each entry. Not built. |
+
+## What the guide said about history before 0.4.0
+
+Unless they say otherwise, these figures are of release 0.1.0.
+
+### Length of the history
+
+`kestrel bench workloads/history.toml --report-only` runs eight replicas, a joiner and the banks at 1,000 transfers/s. Each range covers three machines of 8 cores.
+
+| entries | 1 million | 10 million | 100 million |
+| --- | --- | --- | --- |
+| worst region's p99 | 191–208 ms | 190–205 ms | 189–228 ms |
+| the same, while a joiner starts and fetches | 192–224 ms | 195–228 ms | 206–292 ms |
+| restart after SIGKILL, until the replica votes | 0.5–1.8 s | 0.6–1.8 s | 0.6–1.9 s |
+| join, from the process's start until it votes | 1.6–3.1 s | 1.8–3.0 s | 1.7–3.1 s |
+| backfill, with its slow start | 29–30 MB/s | 108–115 MB/s | 77–224 MB/s |
+| p99 of the SDK's reads | 3–10 ms | 3–11 ms | 5–17 ms |
+
+These ledgers have few epochs. With many, a joiner needs a [pin](../docs/state-transfer.md#starting-from-a-pin) to vote as soon.
+
+At 100 million entries, a `kestrel` command that reads or pays takes 0.5 to 1 s with the [AOT cache](../docs/configuration.md#jvm-options), mostly for the JVM's start. For many calls, use the SDK or the
+[gateway](../docs/gateway.md). The SDK reads 0.4 to 0.7 million verified entries a second there, and `ledger export` writes 2.7 million to tmpfs.
+
+### Projection to a year
+
+This is a projection, not a measurement: two billion entries, of which the largest region orders 750 million. The ID index was [measured](id-runs.md#cost-per-id) up to 250 million IDs.
+
+| quantity | arithmetic | result |
+| --- | --- | --- |
+| entries | 2 billion × 182 to 198 bytes | 364 to 396 GB |
+| ID runs | 2 billion × 27 bytes | 54 GB |
+| page cache for their filters | 750 million × 2.6 bytes | 1.9 GB |
+| duplicate checks at the region's peak | 15,000/s × 5 µs | 0.08 core |
+| filters that a joiner fetches before it checks IDs | 2 billion × 2.6 bytes, at 55 to 300 MB/s | 17 to 93 s |

@@ -8,4 +8,4 @@
 
 **Fix.** With [certified ID runs](../id-runs.md), backfilling voters need no attestations. The delay remains possible until they have the filters and the newest entries. To remove that too, voters would have to count attesters by the attestations that they receive, and not by announcements.
 
-**Test.** `ReturningVoterTest.voterThatWithholdsAttestationsFromTwoVotersWithGapsDelaysNoOtherRegion`.
+**Test.** `ReturningVoterTest.voterThatWithholdsAttestationsFromTwoVotersWithGapsDelaysNoOtherRegion`. Its variant without filters is expected to fail, as is `quorumAcceptsWritesWhileTwoOfItsThreeVotersLackTheFilters`.
