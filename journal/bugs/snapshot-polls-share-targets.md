@@ -12,3 +12,6 @@ In `many-regions.toml`, the connections that the set-up had opened still cost ab
 A replica expects a download only if a peer claims to be seconds ahead, or to have pruned its log.
 
 **Tests.** `RegionReturnTest.searchesAfterAStallOfTheNetworkPollEveryVoterAboutEquallyOften` and `endOfAStallOfTheNetworkOpensNoConnectionForASnapshot`.
+
+**The first fix could stop a replica.** Its question to the exchange reached the follower of a retired region whose chain had just been pruned, and that look-up failed. Seed 5867 of `settlement` found it.
+The exchange now iterates over the chains, never over its followers. `RetiredPeerTest.exchangeIgnoresAChainAsSoonAsItIsPruned` covers that window.

@@ -26,6 +26,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,13 +118,12 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
 
   /** Returns whether a peer claims to have pruned batches that this replica needs. */
   public boolean isBehindPrunedLog() {
-    return followers.values().stream()
-        .anyMatch(follower -> follower.getRepairer().isBehindPrunedLog());
+    return streamFollowers().anyMatch(follower -> follower.getRepairer().isBehindPrunedLog());
   }
 
   /** Returns whether peers claim to be seconds ahead of this replica on any chain. */
   public boolean isCatchingUp() {
-    return followers.values().stream().anyMatch(follower -> follower.getRepairer().isCatchingUp());
+    return streamFollowers().anyMatch(follower -> follower.getRepairer().isCatchingUp());
   }
 
   /** Returns when a new batch of a chain last arrived, proved or not. */
@@ -140,9 +140,9 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
   /** Returns whether transfers would wait for a repair if this replica stopped now. */
   public boolean carriesTransfers() {
     return !timing.isIdle()
-        && followers.entrySet().stream()
-            .anyMatch(
-                entry -> entry.getValue().isRelaying() || publisher.hasSubscribers(entry.getKey()));
+        && chains.getChains().stream()
+            .map(Chain::getClusterId)
+            .anyMatch(id -> getFollower(id).isRelaying() || publisher.hasSubscribers(id));
   }
 
   /** Returns the peers that get the own chain from this replica on a link with spare capacity. */
@@ -190,7 +190,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
 
   public void onPeerDisconnected(PublicKey peer) {
     if (directory.findPeer(peer) != null) {
-      followers.values().forEach(follower -> follower.getRepairer().onPeerFailed(peer));
+      streamFollowers().forEach(follower -> follower.getRepairer().onPeerFailed(peer));
       scheduleRouteUpdate();
     }
   }
@@ -249,7 +249,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
 
   @Override
   public void onRestored() {
-    followers.values().forEach(follower -> follower.getRepairer().onRestored());
+    streamFollowers().forEach(follower -> follower.getRepairer().onRestored());
   }
 
   private void onStatus(PublicKey sender, ExchangeMessage.Status status) {
@@ -270,7 +270,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
       roundTrips.recordEcho(sender, status.echoNanos());
     }
     if (status.deprioritized()) {
-      followers.values().forEach(follower -> follower.onPeerDeprioritized(sender));
+      streamFollowers().forEach(follower -> follower.onPeerDeprioritized(sender));
       scheduleRouteUpdate();
     }
   }
@@ -279,7 +279,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
     warmUp.forgetUnknownPeers();
     lag.forgetUnknownPeers();
     roundTrips.removeExpiredEntries();
-    followers.values().forEach(follower -> follower.getRepairer().forgetUnknownPeers());
+    streamFollowers().forEach(follower -> follower.getRepairer().forgetUnknownPeers());
   }
 
   /** Appends the deferred batches that a cut has proved, or that a proposal imports. */
@@ -345,15 +345,18 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
     spreader.setRelays(relays);
   }
 
+  /** Omits the follower of a removed chain, which stays in the map until the next update. */
+  private Stream<ChainFollower> streamFollowers() {
+    return chains.getChains().stream().map(chain -> getFollower(chain.getClusterId()));
+  }
+
   private ChainFollower getFollower(int clusterId) {
     return followers.computeIfAbsent(clusterId, id -> new ChainFollower(id, context));
   }
 
   private int countOpenFetches(PublicKey peer) {
     return (int)
-        followers.values().stream()
-            .filter(follower -> follower.getRepairer().isFetchingFrom(peer))
-            .count();
+        streamFollowers().filter(follower -> follower.getRepairer().isFetchingFrom(peer)).count();
   }
 
   private boolean isLinkLimited(int clusterId) {

@@ -2,6 +2,8 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.core.exchange.BatchExchange;
+import io.kestrel.core.replica.Replica;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.PositionRange;
@@ -9,9 +11,12 @@ import io.kestrel.core.sync.message.SyncFrame;
 import io.kestrel.core.sync.message.SyncMessage;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
+import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +64,28 @@ final class RetiredPeerTest extends MembershipScenario {
     runUntil("all answers", () -> answers.size() == 4);
 
     assertThat(answers).hasOnlyElementsOfType(SyncResponse.Unavailable.class);
+  }
+
+  @Test
+  void exchangeIgnoresAChainAsSoonAsItIsPruned() throws Exception {
+    startNetwork(4, 4, 4);
+    saveTransfer(SAO_PAULO);
+    simulation.await(
+        "retirement", simulation.getOperator().retireRegion(SAO_PAULO, FRANKFURT), TIMEOUT);
+    Map<Replica, BatchExchange> exchanges = new HashMap<>();
+    Field field = Replica.class.getDeclaredField("exchange");
+    field.setAccessible(true);
+    for (SimulatedReplica voter : simulation.getVoters(FRANKFURT)) {
+      exchanges.put(voter.getReplica(), (BatchExchange) field.get(voter.getReplica()));
+    }
+
+    runUntil(
+        "the chain is pruned",
+        () -> {
+          assertThat(exchanges.values()).noneMatch(BatchExchange::isCatchingUp);
+          return exchanges.keySet().stream()
+              .allMatch(replica -> replica.getStatus().chains().size() == 2);
+        });
   }
 
   @Test
