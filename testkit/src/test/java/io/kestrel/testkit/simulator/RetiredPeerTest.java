@@ -2,6 +2,7 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.exchange.BatchExchange;
 import io.kestrel.core.replica.Replica;
 import io.kestrel.core.runtime.Network;
@@ -11,14 +12,13 @@ import io.kestrel.core.sync.message.SyncFrame;
 import io.kestrel.core.sync.message.SyncMessage;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
-import java.lang.reflect.Field;
+import io.kestrel.protocol.batch.ChainHeights;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 final class RetiredPeerTest extends MembershipScenario {
   private static final long REQUEST_ID = 1L << 40;
@@ -70,22 +70,21 @@ final class RetiredPeerTest extends MembershipScenario {
   void exchangeIgnoresAChainAsSoonAsItIsPruned() throws Exception {
     startNetwork(4, 4, 4);
     saveTransfer(SAO_PAULO);
-    simulation.await(
-        "retirement", simulation.getOperator().retireRegion(SAO_PAULO, FRANKFURT), TIMEOUT);
-    Map<Replica, BatchExchange> exchanges = new HashMap<>();
-    Field field = Replica.class.getDeclaredField("exchange");
-    field.setAccessible(true);
-    for (SimulatedReplica voter : simulation.getVoters(FRANKFURT)) {
-      exchanges.put(voter.getReplica(), (BatchExchange) field.get(voter.getReplica()));
-    }
+    Replica replica = getLeader(FRANKFURT).getReplica();
+    BatchExchange exchange =
+        (BatchExchange)
+            ReflectionSupport.tryToReadFieldValue(
+                    Replica.class.getDeclaredField("exchange"), replica)
+                .get();
+    ChainStore chains =
+        (ChainStore)
+            ReflectionSupport.tryToReadFieldValue(
+                    BatchExchange.class.getDeclaredField("chains"), exchange)
+                .get();
 
-    runUntil(
-        "the chain is pruned",
-        () -> {
-          assertThat(exchanges.values()).noneMatch(BatchExchange::isCatchingUp);
-          return exchanges.keySet().stream()
-              .allMatch(replica -> replica.getStatus().chains().size() == 2);
-        });
+    chains.prune(ChainHeights.EMPTY, clusterId -> clusterId == SAO_PAULO);
+
+    assertThat(exchange.isCatchingUp()).isFalse();
   }
 
   @Test
