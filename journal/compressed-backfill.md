@@ -86,19 +86,21 @@ Three regions of four voters on 12 cores showed why the p99 doubled. The throttl
 The roofline is four SHA-256 blocks per entry, and half a block for its ID. In the second profile, hashing with the JDK's digest around it had about two thirds of the joiner's samples, and no other method over 5%.
 So 300 MB/s needs 1.8 such cores in the joiner and 0.5 in the sources. Fetched partitions of ID runs are now copied twice instead of five times at the source, and written directly; that was not timed alone.
 
-One run per row, at 40,000 transfers/s on tmpfs. Latencies are the median second's p99 in the joiner's region, for the 12 s before the join and during the backfill.
+One run per row, at 40,000 transfers/s, and on tmpfs unless it says otherwise. Latencies are the median second's p99 in the joiner's region, for the 12 s before the join and during the backfill.
 
 | set-up | limit on the interval's extension | MB/s | p99, ms |
 | --- | --- | --- | --- |
 | 3 × 4 voters, 12 cores, 42 million entries, before bit-packing | none | 192 | 232, 467 |
 | the same, 31 million | 15 ms above the lowest of the last two minutes | 47 | 201, 247 |
 | the same | **40 ms above what lasts at the lowest rate** | 51 | 213, 234 |
+| 2 × 4 voters, 12 cores of a busy machine, 41 million, on its disk | **40 ms, as above** | 75 | 334, 293 |
 | `backfill.toml` with 66 million, 32 cores | none | 319 | lost: our time limit ended the run during its check |
 | the same, but the host withheld 85 CPU-seconds | **40 ms, as above** | 191 | 310, 315; at most 359 |
 
 **The first limit never left its floor.** A joiner's pacer starts at zero, so a machine that is always under some pressure looked disturbed for two minutes.
 The second takes its baseline from 3 s at the floor. On 12 cores it stayed near the floor too, so that machine has no room for a backfill. On 32 cores it acted three times: while the joiner compiled its code, and twice on reaching 400 MB/s, when the p99 rose by 14%.
-We kept it, since payments come before a join, and a machine with idle cores has no pressure.
+With two regions, the p99 varied more without the backfill than with it, and the limit still held the rate down: it cannot tell other causes of pressure from its own.
+We kept it, since payments come before a join. We expect no pressure on a replica's own machine, but did not measure there.
 
 Idle scheduling priority was not tried. A thread that gets no core cannot reach a safepoint, so on a saturated machine each collection would stall its replica.
 

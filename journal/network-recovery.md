@@ -77,3 +77,14 @@ The prefix must be hashed anyway, so that pass compares each old key with the su
 If more than f disks are forged, only `--full-audit` still finds an invalid old entry.
 
 [200 million entries](../docs/sizing.md#long-histories) took 142 s with `inspect`, against the goal of 10 minutes. The earlier version was not run at that size, and the three changes were not timed separately.
+
+## A backup alone
+
+A backup's checkpoint certifies its entries, but not its state. So it needs a replay, and no second check of signatures, keys or returns. The checkpoint's signers come from that replay, which still checks every command.
+
+| `inspect` of 20 million entries with 64 transfers per signature, alternating on 2 cores | elapsed | CPU |
+| --- | --- | --- |
+| full audit | 49, 42 s | 86, 76 s |
+| **replay only** | 22, 24 s | 24, 27 s |
+
+With few transfers per signature the gain is larger. Avoiding the replay too would need stored signatures of the snapshot, which is a change of the disk format and was not built.
