@@ -44,6 +44,19 @@ Across those rows, the second run had these shares. The interpreter took 0.8 cor
 - **`sendmmsg` would save nothing.** Of 0.76% of the samples in `sendto`, 0.68 are in the kernel's work per packet. In a C loop on loopback, at over 200,000 packets of 1,400 bytes a second,
   a send took 4.0, 4.4 and 4.1 µs singly, and 4.3, 4.1 and 4.2 in groups of 16. Receiving took 0.55 to 0.6 µs either way. No network card was tried.
 
+## The CPU time of a round
+
+`cb67ac24` ran 38 replicas at 1,000 transfers/s without reads, on 12 cores and tmpfs, once with each setting. The cells are means from 30 to 60 s into the load, over the replica, datagram and log threads.
+
+| `batch_interval_ms` | cuts per second | cores | ms per second and replica |
+| --- | --- | --- | --- |
+| 20, stretched by the pacer | 16.2 | 4.80 | 126 |
+| 100, also stretched | 5.4 | 2.97 | 78 |
+
+So **a further round costs a replica 4.5 ms**, against 5.7 in release 0.3.0 and a goal of 2.5. The rest is 54 ms/s for requests and periodic work; with it, a round of the first row costs 7.8 ms.
+The first row also has smaller requests, 1.3 transfers against 1.6, which counts against the round. The figure for 0.3.0 is from another machine and a profile, and was not repeated.
+By the peak's profile, about a quarter of a replica thread's time is in C1's code at that age, and Ed25519 takes 1.2 ms per round.
+
 ## JVM options, within one run
 
 Each run had a region of 31 voters and two of 4, at 36,000 transfers/s for 80 s on 12 cores. The large region's replicas took one of seven sets of options by turns.
