@@ -40,7 +40,8 @@ Across those rows, the second run had these shares. The interpreter took 0.8 cor
 
 - **Compiling is the only large cost.** In a run of 135 s, the 38 replicas used 1,426 s, of which 152 before the load. Their compilers took about 215 s, and slow code about as much again, by the shares above.
   A replica compiles 9,300 methods with C1, half of them before the load, and 1,300 with C2. One that had 30 s of light traffic met 3 uncommon traps. Its largest method has 32 kB of code.
-- **The cores are not the limit after the first 15 s.** In that run 1.5 to 2.2 of them were idle, and agreements took 7 to 21 ms. The median of 495 ms and the p99 of 600 came from the batch interval, which stayed at its cap because all replicas wake at the same cut.
+- **The cores are not the limit after the warm-up.** In that run 1.5 to 2.2 of them were idle, and agreements took 7 to 21 ms. The median of 495 ms and the p99 of 600 came from the batch interval, which stayed at its cap because all replicas wake at the same cut.
+  That run drained its backlog in 15 s without a refusal. A later one, of `cb67ac24`, needed 25 s and refused 36,000 transfers in its first 18.
 - **`sendmmsg` would save nothing.** Of 0.76% of the samples in `sendto`, 0.68 are in the kernel's work per packet. In a C loop on loopback, at over 200,000 packets of 1,400 bytes a second,
   a send took 4.0, 4.4 and 4.1 µs singly, and 4.3, 4.1 and 4.2 in groups of 16. Receiving took 0.55 to 0.6 µs either way. No network card was tried.
 

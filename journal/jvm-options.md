@@ -72,3 +72,8 @@ On the reference set-up at peak, one run each, the worst region's p99 was 386 ms
 
 Its full collection took 125 to 155 ms, about every two minutes, with an old generation of 192 MiB. The limit is now 320 MiB. **That makes the pause rarer and does not remove it:** it now falls after the end of
 `peak.toml`, so only longer runs show it.
+
+## The banks' collector
+
+The banks' process of `bench-host` crashed on one of 59 machines, with a segmentation fault in the marking loop of generational Shenandoah (Temurin 25.0.3). It now uses that collector without generations.
+During `peak.toml` on 12 cores, its threads then take 0.10 to 0.11 core instead of 0.06 to 0.09, and the whole process 1.0 to 1.1 either way. That is one run each, of 70 s; higher rates were not compared. Replicas never used Shenandoah.
