@@ -55,6 +55,22 @@ Survivor spaces of 36 MiB overflowed at 500,000/s, so the batches in flight were
 Neither met the p99, and 768 MiB would put a replica above 1 GiB at any rate. A size that follows the machine needs a launcher that reads its memory, or a larger maximum heap, from which the limit of the ledger state follows.
 The first full collection now comes at 320 MiB instead of 192, which was hardly above the live data at these rates.
 
+## Results
+
+**The aim of 600,000/s is missed, and the highest rate that met the p99 is 260,000/s.** No run had a violation or an unknown outcome. The rows are of two machines; the second's host was contended.
+
+| workload | data on | machine | result |
+| --- | --- | --- | --- |
+| `capacity-local.toml`, 260,000/s | disk | first | p99 381 ms. The disk fell to 410 MB/s for 12 s, which only the background writes noticed. |
+| 320,000/s | disk | second | 278,000/s saved. The disk stayed near 400 MB/s for 25 s. |
+| 440,000/s | tmpfs | second | 0.3% refused. Singapore's banks built a backlog at the end of the ramp, with young pauses of up to 128 ms, and needed 25 s to clear it. The last 19 s had 380 to 520 ms. |
+| 520,000/s for 20 s | tmpfs | first | 0.4% refused; a median of 575 to 755 ms |
+| a step from 500,000 to 1,500,000/s | tmpfs | first | 508,000/s saved. The seconds before the step had 390 to 440 ms, and the last one 850. |
+| `peak.toml` | disk | second | p50 415 ms, p99 1,604 ms |
+| `peak-settlement.toml` | disk | second | 7% refused, in four periods of 7 to 17 s. Replicas took 13% more CPU time, and a cut's execution 9 ms instead of 2. |
+
+**The stalls of `peak.toml` remain.** Its replicas wrote about 310 MB/s instead of 320 to 420, but that machine's disk slowed to about 250. We had expected a third less to suffice.
+
 ## What limits the rate on tmpfs
 
 At 520,000 to 584,000/s, replicas and banks used 22 to 26 of 32 hardware threads, and the busiest replica threads 71 to 75% of theirs. Execution is 40 to 50% of that thread, and a cut blocks it for 19 ms.
