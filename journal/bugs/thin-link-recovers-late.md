@@ -13,3 +13,12 @@ That search preceded the ID runs. Afterwards seed 5 failed once, untraced, with 
 
 **Later.** The test has the small ranges again. At commit `37c30b18`, after [changes to the repair](../round-cost.md), seeds 1 to 21 with datagrams and seeds 1 and 16 with TCP need 7 to 11 periods of the 20.
 That spread is far narrower than before, but 23 runs cannot exclude one failure in 50. Three simultaneous runs exhausted a heap of 11 GiB, and were repeated one by one.
+
+## One cause, traced
+
+After the log's batches were packed, seed 1 with TCP never recovered, most likely because its schedule had shifted. When the relay's stream stalled for a second, ranks 1 and 2 fetched from other regions.
+Their own few echoes showed an idle link, so they asked early and for the most batches. Each answer duplicated the stream, which stalled it again.
+One answer took 14 s, and as the replica's only open fetch it kept that replica from fetching locally. The region then lacked a current quorum, and replaced seven leaders.
+
+A later rank now takes the link as full while its relay reports that, and drops such a fetch once a local peer is ahead of it. That seed recovers in 11 periods, with both links carrying little but the chains.
+Whether this was also the cause of the earlier failures is not known. The remaining 20 s are the backlog at half a chain's rate.

@@ -268,11 +268,15 @@ final class GapRepairer {
   }
 
   /**
-   * Returns whether a local peer has batches for which a new backup has been silent a round trip.
+   * Returns whether a local peer has batches for which a new backup has been silent a round trip,
+   * or that a remote answer is still delivering over a full link.
    */
   private boolean isOvertakenLocally(OpenFetch open, long nowNanos) {
-    return open.endHeight != Long.MAX_VALUE
-        && open.deliveredHeight == open.startHeight
+    boolean isSlow =
+        open.endHeight != Long.MAX_VALUE
+            ? open.deliveredHeight == open.startHeight
+            : !directory.isLocalPeer(open.source) && roles.isPinned();
+    return isSlow
         && nowNanos - open.startNanos > roundTrips.getEstimator(open.source).getSmoothedNanos()
         && claims.selectSource(
                 verifier.getReceivedHeight(),
@@ -385,11 +389,16 @@ final class GapRepairer {
     RoundTripEstimator roundTrip = roundTrips.getEstimator(source);
     long turnNanos =
         (1L + rank)
-            * (roundTrips.isLinkIdle(source)
+            * (isLinkIdle(source, rank)
                 ? roundTrip.getSmoothedNanos() + policy.getRemoteJitterNanos()
                 : 2 * (roundTrip.getTimeoutNanos() + policy.jitterNanos()));
     // The answer would displace the retransmissions, and the stream would then be sent twice.
     return retransmitting ? Math.max(turnNanos, policy.getRouteSetupNanos()) : turnNanos;
+  }
+
+  /** A later rank gets few echoes, so it also heeds the relay's report of a full link. */
+  private boolean isLinkIdle(PublicKey source, int rank) {
+    return roundTrips.isLinkIdle(source) && (rank == 0 || !roles.isPinned());
   }
 
   /** Returns whether {@code source} is in a third region, and one small answer closes the gap. */
@@ -420,7 +429,7 @@ final class GapRepairer {
     started.maxBatchCount =
         Math.min(
             getMaxFetchBatchCount(),
-            local || roundTrips.isLinkIdle(source) ? Integer.MAX_VALUE : MAX_URGENT_BATCH_COUNT);
+            local || isLinkIdle(source, rank) ? Integer.MAX_VALUE : MAX_URGENT_BATCH_COUNT);
     // The batches above a buffered one are on their way.
     long missingCount = verifier.countMissingBatches();
     long lastHeight =
