@@ -55,3 +55,31 @@ No submission lacked an outcome in either run with retries, so that earlier symp
 - Restarts still stall a region for over 10 s when 12 to 15 replicas share 2 cores of a busy machine. `overlapping-drains`, `votes-and-term-changes` and `late-return` of `workloads/faults/` stalled for 18 to 50 s there, and passed on 4 cores.
   In alternating runs of the second, the longest stalls were 50 and 30 s, against 34 and 40 s for `83c5af03`.
 - The TypeScript client ignores the extra delay.
+
+## Refusals beside a partition
+
+An independent, model-run test had 15 replicas at 4,000 transfers/s, with two liars, 1% of burst loss, a hung disk, three restarts, and Lagos cut off for 35 s. The connected regions refused 4 to 13%.
+The trigger is a shortage of CPU: the run takes about 6 cores when it has them. Each row on real processes is one run.
+
+| control | refused in Frankfurt, Singapore | their p99, ms |
+| --- | --- | --- |
+| The simulator with the same faults at 300 transfers/s, 8 seeds | none | under 700 |
+| `6552f49b` on 12 cores | none | 444, 461 |
+| `6552f49b` on 4 cores, without the loss | 2.9%, none | infinite, 5,050 |
+| the same at the same time, with [wider windows](bugs/windows-throttle-under-cpu-shortage.md) and an hour of other changes | 0.4%, none | 3,329, 4,755 |
+
+The last run's refusals were all of the largest bank, from the SDK's queue, within 15 s of the first transfer. No fault caused one.
+
+## Restarts on two cores
+
+`faults/votes-and-term-changes.toml` restarts 8 of its 13 replicas at once, and has a further fault every 12 s at most. One run each:
+
+| cores | longest stall of each region, s |
+| --- | --- |
+| 2 of a busy machine, `6552f49b` | 51, 29, 58 |
+| 2 of a quieter one, with the SDK's change | 50, 23, 47 |
+| 3, with all changes above | 29, 11, 13; beyond the 10 s of P6 only once, at 11.6 s |
+
+On 2 cores a restarted process took 10 to 20 s to open its ports, and 13 to 28 s more to vote. So each fault arrives before the recovery from the last.
+São Paulo replaced 13 leaders meanwhile, at least partly while its quorum needed its liar. Compilers at nice 10 changed nothing without faults: a p50 of 852 against 848 ms.
+**This is open.** We see no remedy but a cheaper start.
