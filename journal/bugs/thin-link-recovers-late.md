@@ -20,5 +20,6 @@ After the log's batches were packed, seed 1 with TCP never recovered, most likel
 Their own few echoes showed an idle link, so they asked early and for the most batches. Each answer duplicated the stream, which stalled it again.
 One answer took 14 s, and as the replica's only open fetch it kept that replica from fetching locally. The region then lacked a current quorum, and replaced seven leaders.
 
-A later rank now takes the link as full while its relay reports that, and drops such a fetch once a local peer is ahead of it. That seed recovers in 11 periods, with both links carrying little but the chains.
+While its relay reports a full link, a later rank now asks for at most 64 batches, and drops such a fetch once a local peer is ahead of it. That seed recovers again.
+Making it also wait longer failed one seed of `RegionReturnTest`, with 5.19 s: a withholding relay reports a full link too.
 Whether this was also the cause of the earlier failures is not known. The remaining 20 s are the backlog at half a chain's rate.

@@ -389,7 +389,7 @@ final class GapRepairer {
     RoundTripEstimator roundTrip = roundTrips.getEstimator(source);
     long turnNanos =
         (1L + rank)
-            * (isLinkIdle(source, rank)
+            * (roundTrips.isLinkIdle(source)
                 ? roundTrip.getSmoothedNanos() + policy.getRemoteJitterNanos()
                 : 2 * (roundTrip.getTimeoutNanos() + policy.jitterNanos()));
     // The answer would displace the retransmissions, and the stream would then be sent twice.
