@@ -18,6 +18,7 @@ We created the AOT cache, ran `ledger index`, restarted all replicas at once, an
 | signal | longest time without a receipt, by region |
 | --- | --- |
 | `SIGKILL`, the upgrade | 6.1, 6.1, 6.0 s |
+| the same, at commit `6b6c0b8f` | 7.8, 7.7, 7.7 s |
 | `SIGTERM`, a further restart of 0.4.0 | 6.7, 6.8, 10.4 s |
 
-The million calls of that run had no violation. The JVMs took 3 to 4.4 s to serve, and electing leaders 1.5 s more. After `SIGTERM`, one region lost its quorum at once while other replicas waited 4 s for a successor, so the procedure names `SIGKILL`.
+The 1.7 million calls of both runs had no violation. In the first, the JVMs took 3 to 4.4 s to serve, and electing leaders 1.5 s more. After `SIGTERM`, one region lost its quorum at once while other replicas waited 4 s for a successor, so the procedure names `SIGKILL`.
