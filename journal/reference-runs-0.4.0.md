@@ -27,3 +27,8 @@ The simulator underestimates a failover by 150 to 225 ms. The two fault runs als
 That commit had a timer for the coordinator's silence which [was then removed](fast-failover.md). In the simulator it had saved 20 to 60 ms of a lost coordinator.
 
 **A mistake.** The hosts' records include ledgers of 650 MB, which crossed the lossy links at under 1 MB/s. Remove the links' conditions before collecting them.
+
+## The second question
+
+Since those runs, a silent leader is replaced sooner, a change of term is not paced, a region's CPU pressure must agree with its cores' load, and a replica writes fewer bytes. The simulator had underestimated a failover by 150 to 225 ms,
+and one machine shares its CPU pressure, so neither can say whether the three goals hold now. The set-up is the same.
