@@ -21,5 +21,5 @@ Their own few echoes showed an idle link, so they asked early and for the most b
 One answer took 14 s, and as the replica's only open fetch it kept that replica from fetching locally. The region then lacked a current quorum, and replaced seven leaders.
 
 While its relay reports a full link, a later rank now asks for at most 64 batches, and drops such a fetch once a local peer is ahead of it. That seed recovers again.
-Making it also wait longer failed one seed of `RegionReturnTest`, with 5.19 s: a withholding relay reports a full link too.
+Making it also wait longer failed one seed of `RegionReturnTest`, with 5.19 s: a withholding relay reports a full link too. Dropping the fetch alone did not recover the seed.
 Whether this was also the cause of the earlier failures is not known. The remaining 20 s are the backlog at half a chain's rate.
