@@ -83,3 +83,17 @@ The last run's refusals were all of the largest bank, from the SDK's queue, with
 On 2 cores a restarted process took 10 to 20 s to open its ports, and 13 to 28 s more to vote. So each fault arrives before the recovery from the last.
 São Paulo replaced 13 leaders meanwhile, at least partly while its quorum needed its liar. Compilers at nice 10 changed nothing without faults: a p50 of 852 against 848 ms.
 **This is open.** We see no remedy but a cheaper start.
+
+## The peak on 12 cores, with the wider windows
+
+Each row is one run of `peak.toml`, for the worst region. The runs did not alternate, and the goal of 500 ms is missed.
+
+| build | machine | p50 / p99, ms |
+| --- | --- | --- |
+| release 0.3.0; `090c2a28`; three alternating runs each | quiet, one disk | 1,054 to 1,246 / 2,291 to 2,780; 545 to 561 / 1,838 to 3,167 |
+| `70533b96`, which has only the SDK's change, with stage tracing | quiet, tmpfs | 518 / 913 |
+| the same, without events, with four variants in turn, beside other workloads on 20 cores | the same | 838 / infinite; 4% refused around one stall that was not traced |
+| `04a6106c` | tmpfs; a test suite ran on the same cores | 5,513 / infinite; 14% refused |
+
+In the second row, most seconds had 505 / 610 ms. The two first joins raised the p99 to 830 and 850 ms, and the third, which met a merge of ID runs, to 1,280.
+The batch interval accounts for about 250 ms of the 610, and [a shorter one is slower](pacing.md#below-the-cap-on-12-cores). So the goal needs cheaper rounds.
