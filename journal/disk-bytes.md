@@ -71,6 +71,18 @@ The first full collection now comes at 320 MiB instead of 192, which was hardly 
 
 **The stalls of `peak.toml` remain.** Its replicas wrote about 310 MB/s instead of 320 to 420, but that machine's disk slowed to about 250. We had expected a third less to suffice.
 
+On 12 cores and tmpfs, `peak-settlement.toml` refused 27% of its transfers, and `peak.toml` none, with a p99 of 2,242 ms; one run each of `2f6a024a`. **So the mix misses its aim of a p99 within 10%.**
+We suspect the execution: a payment runs from its bytes, but every other kind is decoded into objects and encoded again. The runs were not profiled.
+
+## Against release 0.3.0
+
+`capacity-local.toml` at 220,000/s for 20 s, on 12 cores and tmpfs, in alternating runs. A test suite shared the cores during the third pair. Plain transfers thus lose no capacity to rules version 4, net of all other changes.
+
+| build | saved per s | p99, ms | replicas' CPU time, s | violations |
+| --- | --- | --- | --- | --- |
+| release 0.3.0 | 175,000, 163,000, 137,000 | refusals | 435, 433, 416 | submissions without an outcome, in each run |
+| `2f6a024a` | all, all, 202,000 | 478, 537, refusals | 385, 372, 362 | none |
+
 ## What limits the rate on tmpfs
 
 At 520,000 to 584,000/s, replicas and banks used 22 to 26 of 32 hardware threads, and the busiest replica threads 71 to 75% of theirs. Execution is 40 to 50% of that thread, and a cut blocks it for 19 ms.
