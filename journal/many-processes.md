@@ -104,6 +104,11 @@ Two waits had grown with the interval for no gain. The SDK lingered for half of 
 A request's cost does not grow with the clusters, so both now follow the interval's stretch and not its floor: 46 ms at the cap, and 17 instead of 75 at the floor.
 The pacer also added its stretch to the floor, so moderate pressure cost a large network up to 70 ms per interval for a small share of its rounds. The floor is now only a lower limit.
 
+**The next run showed no gain.** At `04a6106c` the interval stayed at its cap, and the machine was still saturated: 27 cores, and waits of 4.7 times the running time. The p50 was 805 to 985 ms.
+All regions stalled for 4 s when two voters restarted, and changed the coordinator twice, so the p99 was 4.6 to 5.4 s. That stall was not traced. Only the last five seconds had a p99 of 720 to 810 ms.
+The run of `8b291481` was on another host and did better, and no run alternated with it. So the shorter linger's 1.2 transfers per signature may have cost more than it saved on this machine.
+The set-up took 95 s instead of 133, and a replica's background thread fell from 0.7% of a core to 0.2% at most.
+
 ## Shared verification of certificates
 
 It is not needed with a core per replica. This is arithmetic for 25 × 40, at 11 rounds and 40,000 transfers a second, and 40 to 60 µs a signature:

@@ -107,3 +107,25 @@ Each site held five regions, so 50 of the 300 region pairs had no delay and no l
 
 On one machine, 142 replicas leave each a fifth of a core, so that run cannot tell whether 25 regions of 40 voters hold 500 ms with a core each, or how a region of 40 returns over links with loss.
 Five regions of 40 on 54 machines come first. They show whether a region of that size works, at a fifth of the cost. The run with 1,000 replicas follows only if they do.
+
+## 200 replicas on 0.4.0
+
+**Question.** Do regions of 40 voters hold 500 ms, and return within 10 s, with four replicas on each machine of 4 cores and delay and loss on real packets? One machine has too few cores to show that.
+`two-hundred-replicas.toml` ran at `debaf02c` on 54 virtual machines; [sizing](../docs/sizing.md#replicas-and-clusters) has the figures. **Both goals were missed, so 1,000 replicas were not run.**
+A first run has no report: the banks' JVM on one host crashed in generational Shenandoah's marking. The second used Shenandoah without generations.
+
+**Latency.** Without events, each second's p99 was about 600 to 680 ms, and 570 at a few thousand transfers a second. Half of the cores were idle, but a replica thread waited 0.74 times as long as it ran,
+probably because the four replicas of a machine receive each message together. The pacer therefore chose about 70 ms, which costs a transfer that wait twice and half of it in linger. Its three agreements took 31 to 77 ms each.
+The pacer cannot tell such bursts from a shortage. By arithmetic an interval of 40 ms would save about 70 ms, which is not enough; `batch_interval_ms = 10` would select it, and was not run.
+
+**The restart of Lagos,** in seconds after its processes were launched:
+
+| seconds | what happened |
+| --- | --- |
+| 4 to 13 | The replicas finished starting; the 27th at 10. Two sampled machines were fully busy, with a third of a replica's time in the compilers. |
+| 10 to 18 | The region changed its leader three times before it certified a batch. Its replicas executed the missed log, hardly faster than it grew. |
+| 22 to 28 | They installed two snapshots in a row. The leader was replaced again, and some followers [rejected its imports](bugs/snapshot-rejects-leaders-imports.md). |
+| 28 | New transfers had receipts, at first after 4 s. |
+
+The start alone uses the whole deadline. After it, a restarted replica looks for no snapshot while its execution advances, and the snapshot of a return needs the region's first batch.
+The next step is to count a restart as a stall, so that the region installs the last periodic snapshot at once and leaves its cores to agreement. That changes when a replica may skip entries, and was not tried.

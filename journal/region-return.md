@@ -76,7 +76,8 @@ Real processes on one machine, with emulated delays and one run each:
 | the same | with the first four changes, and other work | about 7 s |
 | `large-region-returns.toml` on 32 cores of a contended host, one disk | `8b291481` | about 5 s |
 
-**In the last run the region refused again from 18 to 26 s after its return,** and Frankfurt refused 6,185 transfers in all. We suspect 40 backfills on one disk, and did not trace it.
+**In the last run the region refused again from 18 to 26 s after its return,** and Frankfurt refused 6,185 transfers in all. The shared disk causes that. A repeat had syncs of 1.6 s while all five regions stalled, which fits [the host's writeback](disk-bursts.md#the-hosts-writeback).
+At `04a6106c`, one run on tmpfs had no refusal later than 4 s after the return. The next on the same machine's disk had refusals in two regions, 19 to 25 s after it.
 Neither the restart of a whole region nor the run with liars was repeated on real processes.
 
 ### Deletions from the exchange

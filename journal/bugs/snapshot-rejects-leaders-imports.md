@@ -18,4 +18,7 @@ Over 18 simulated returns of 7 voters, on links of 2 to 100 Mbit/s, that version
 A download now starts again, with the chunks that it has, as soon as a local peer offers the same snapshot.
 Before that change, 40 simulated returns on links of 2 and 5 Mbit/s already had no change of leader, so the test delays the leader's remote answers by 3 s.
 
+**Open.** A leader that has not heard of the snapshot still proposes old imports. Six to ten of 40 followers rejected such a proposal in each of two real returns. Fourteen would have replaced the leader.
+`RegionReturnTest.leaderStaysAlthoughItHearsOfTheSnapshotLate` is marked as expected to fail.
+
 **Tests.** The two cases `RegionReturnTest.leaderStaysAlthough…`, and `leaderInstallsItsFollowersSnapshotIfItsOwnSourceIsSlow`.

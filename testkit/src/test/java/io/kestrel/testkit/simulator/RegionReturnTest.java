@@ -32,6 +32,8 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A region returns after an absence, over links with loss, handshakes and congestion control. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -188,6 +190,29 @@ class RegionReturnTest extends MembershipScenario {
 
     assertThat(getEventCount("snapshot_installed")).isGreaterThanOrEqualTo(4);
     assertThat(getEventCount("view_changed")).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Followers that have installed the snapshot cannot verify the leader's older imports.",
+      withExceptions = AssertionFailedError.class)
+  void leaderStaysAlthoughItHearsOfTheSnapshotLate() {
+    createNetwork(settings -> settings.withSnapshotInterval(SNAPSHOT_INTERVAL), 4, 4, 4);
+    simulation.start();
+    runAbsence(Duration.ofSeconds(70), isolateRegion());
+    SimulatedReplica leader = getLeader(SAO_PAULO);
+    interceptor.setRule(
+        transmission -> {
+          boolean isDelayed =
+              transmission.receiver().equals(leader.getMember().identityKey())
+                  && transmission.getMessage() instanceof SyncResponse.Offer;
+          transmission.deliverAfter(isDelayed ? Duration.ofSeconds(2).toNanos() : 0);
+        });
+
+    assertOwnReceiptWithin(Duration.ofSeconds(5));
+
+    assertThat(getEventCount("view_changed")).isEqualTo(0);
   }
 
   @Test
