@@ -95,6 +95,21 @@ All processes switched every 7 s, three times each. The cells are medians over t
 
 We expected the threads on a transfer's path to wait behind the compilers. They wait behind each other. The last turn coincided with a burst of index maintenance in all replicas.
 
+## The peak on 32 cores
+
+`peak.toml` on one disk. Only the first two rows alternated. The last lacks the other regions' medians, which were not kept.
+
+| build | p50, ms | p99, ms | replicas' CPU time, s | host |
+| --- | --- | --- | --- | --- |
+| release 0.3.0 | 382, 364, 353 | 676, 3,104, 1,597 | 3,474, 3,321, 3,481 | contended in the first run |
+| `090c2a28` | 364, 345, 350 | 990, 1,908, 699 | 2,651, 2,634, 2,523 | the same |
+| `151dec59` | 455 | 1,509 | 2,252 | contended |
+| `7bc59893` | 415 | 1,604 | 2,438 | contended |
+| `5e241766` | 354, 349 in Sydney | 993, 1,040 | 2,779, 2,630 | quiet |
+
+**The goal of 2,400 s is missed.** The CPU time follows the batch interval: batches outside the coordinator waited 43 ms in the run of 2,252 s, and 25 ms in the last two. A contended host lengthens the interval, and so saves CPU time.
+A `LOAD_RATIO_DIVISOR` of 2 in `CpuPressureSampler` should trade some of the median for CPU time; it was not timed.
+
 ## Changes
 
 Neither was timed; each figure is the share of the samples that it addresses.
