@@ -32,3 +32,49 @@ That commit had a timer for the coordinator's silence which [was then removed](f
 
 Since those runs, a silent leader is replaced sooner, a change of term is not paced, a region's CPU pressure must agree with its cores' load, and a replica writes fewer bytes. The simulator had underestimated a failover by 150 to 225 ms,
 and one machine shares its CPU pressure, so neither can say whether the three goals hold now. The set-up is the same.
+
+One run each of `ea01a705`, without a violation. The hosts' median steal time was 3 to 6%.
+
+| worst region, ms | `62bc75a4` | `ea01a705` | goal |
+| --- | --- | --- | --- |
+| `peak.toml`: p50, p99, p99.9 | 337, 380, 528 | 332, 405, 451 | p99 320 |
+| its worst second | 629 | 470 | |
+| a silent leader in Frankfurt, in Singapore; a silent follower | 750, 788; at most 500 | 732, 661; 572 | 500 |
+| a lost coordinator | 1,286 | 1,285 | 1,100 |
+
+**All three goals are still missed.** Sets of machines differ by about 20 ms, so only Singapore's failover and the peak's worst second are likely gains. The p99 rose in Lagos and São Paulo, and the silent follower got worse; neither was traced.
+The median is unchanged: a request waits for its own region's batch, for Frankfurt's, and for the import of the acceptances, at a floor of 20 ms each.
+
+## Figures that were not repeated
+
+These are single runs of `d79289e3`, before release 0.2.0, on the reference set-up with 1.8 transfers per signature. Only `peak.toml` and `peak-reads.toml` were checked; the rest used a histogram per second in the load generator.
+
+`peak.toml` is 40,000 transfers/s for 110 s during three replacements. No transfer was refused.
+
+| run | p50, ms | p99, ms | p99.9, ms | goal for p99 |
+| --- | --- | --- | --- | --- |
+| with UDP blocked between regions | 324 | 399 | 535 | 650 |
+| `peak-reads.toml`: 20,000 reads/s in Frankfurt | 326 | 369 | 485 | 10% above 340 |
+| `peak-history.toml`: 80 million entries and five backfills, without the banks of Lagos and Sydney | 340 | 534 | 634 | 320, missed |
+
+The reads of `peak-reads.toml` had a p99 of 117 ms, and raised that of Frankfurt's transfers from 255 to 290 ms.
+
+`burst.toml` jumps from 63 to 40,000 transfers/s. Its worst second has a p99 of 370 ms, which meets the goal of 400 ms.
+
+`capacity-batched.toml` saved all of 250,000 transfers/s for two minutes on an empty ledger, after a ramp of 22 s. Singapore had a p99 of 597 ms, and the other regions at most 447 ms.
+[The journal](capacity.md) has shorter runs of both kinds on an earlier build.
+
+At 40,000 transfers/s, with the files of `workloads/failures/`. A latency is the healthy regions' p99 in their worst second. They refused no transfer. Without any event, some seconds had up to 420 ms.
+
+| event | workload | result | goal |
+| --- | --- | --- | --- |
+| Two leaders restart, and one is replaced. | `planned-leader-change.toml` | 416, 378 and 373 ms within 5 s | 380 ms |
+| A region returns after 25 s. | `region-returns.toml` | It refuses for up to 6 s more. The others have at most 514 ms. | 5 s |
+| A region returns after 5 minutes. | `region-returns-late.toml` | 6 s; 532 ms | 15 s |
+| f voters of each cluster have slow disks, hung disks or pauses. | `slow-disks.toml`, `hung-disks.toml`, `periodic-pauses.toml` | 453, 394 and 395 ms from 3 s on | 350 ms |
+| Every disk of the coordinating region takes 200 ms to sync. | `coordinator-degraded.toml` | up to 1.3 s for 7 s, then 418 ms | 450 ms from 5 s on |
+| The coordinating region pauses for 1 s in every 2 s. | `coordinator-flaps.toml` | single seconds of 0.5 to over 2 s for 26 s, then 403 ms | the same |
+| Every disk takes 100 ms to sync. | `all-disks-slow.toml` | 1.9 s | 650 ms |
+| One bank offers 25,000 transfers/s to links of 20 Mbit/s; the others offer few. | `noisy-bank.toml` | 662 ms | 500 ms |
+
+[The journal](draining.md) has the timelines.
