@@ -245,3 +245,20 @@ Two cases of `SubmissionTest` advertise the same lingers through `linger_millis`
 ## Failover and back-pressure
 
 `FailoverDeadlineTest` expects the replacement of a silent leader outside the coordinator within 160 ms instead of 220. The expected failure of `BackPressureDeadlineTest` passes, and is seed 3 of the test that it called.
+
+## The sixth review
+
+A model-run review read the modified tests from 6552f49b to ea01a705, and had written none of them. No fault test's limit, timing, load or seed got weaker. Two tests had lost cases without need, and have them again.
+
+| test | verdict |
+| --- | --- |
+| `ApiFieldFuzzTest` | **Restored.** Every settlement query had become well-formed. A quarter are again absent or malformed. |
+| `WithdrawalAfterUpgradeTest` | **Restored.** Only the deleted test withdrew a pending command by its hash after fewer than 64 commands of rules version 1. The first test now does. |
+| `SaturatedDiskTest` | **Looser, as the design requires.** The log's file count has no upper bound, since the log does not compress. Entries have 66 bytes instead of 100, since bit packing covers only the first 64; they must shrink to 45% instead of 60%. |
+| `HeapLimiterTest` | **Looser, as the design requires.** Its bound is 512 MiB instead of 288. It still needs the limiter, which collected twice in a traced run. |
+| `JoinProcessTest` | Its tolerance is a tenth of the files' size, which includes their Merkle nodes. Fetching the stored third again would still fail it. |
+| `IndexChecker` | It skips a reservation's end key only on a replica that reports no coverage for it. |
+| `AuditCommandTest`, `SealedSegmentTest`, `PacingTest`, `SubmissionTest`, `RecoverCommandTest`, `ReturningVoterTest`, the gateway's tests | As strict as before. |
+| `FailoverDeadlineTest`, `BackPressureDeadlineTest` | Stricter. |
+
+The five new expected failures are new cases, and each has a row in the README. Both tests of [the group that revealed a balance](bugs/group-reveals-balance.md) fail without its fix.

@@ -55,6 +55,16 @@ class WithdrawalAfterUpgradeTest {
               network.runApprovedCommand(
                   "proposal", "withdraw", createProposal(network, "pending")))
           .startsWith("Recorded");
+      Command pending = CommandProposal.read(createProposal(network, "by-hash")).getCommand();
+      assertThat(
+              network.runApprovedCommand(
+                  "proposal",
+                  "withdraw",
+                  pending.computeHash(),
+                  "--of-network",
+                  "--sequence",
+                  pending.sequence()))
+          .startsWith("Recorded");
     }
   }
 

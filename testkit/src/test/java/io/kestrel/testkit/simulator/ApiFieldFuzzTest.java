@@ -161,7 +161,10 @@ final class ApiFieldFuzzTest extends ApiScenario {
       if (field.isRepeated()) {
         message.setField(
             field, Stream.generate(() -> createValue(field)).limit(random.nextInt(4)).toList());
-      } else if (random.nextBoolean() || isQuery(field)) {
+      } else if (field.getName().equals("query") && random.nextInt(4) > 0) {
+        // The other queries are absent or malformed.
+        message.setField(field, FrameBytes.encode(createQuery()));
+      } else if (random.nextBoolean()) {
         message.setField(field, createValue(field));
       }
     }
@@ -169,9 +172,6 @@ final class ApiFieldFuzzTest extends ApiScenario {
   }
 
   private Object createValue(FieldDescriptor field) {
-    if (isQuery(field)) {
-      return FrameBytes.encode(createQuery());
-    }
     long number = createNumber(field.getName());
     return switch (field.getJavaType()) {
       case INT -> (int) number;
@@ -186,10 +186,6 @@ final class ApiFieldFuzzTest extends ApiScenario {
                   .putLong(8, random.nextInt(500))
                   .array());
     };
-  }
-
-  private static boolean isQuery(FieldDescriptor field) {
-    return field.getName().equals("query");
   }
 
   /** Returns a query about a random entry, which is mostly of the entry's own kind. */
