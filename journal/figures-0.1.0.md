@@ -89,7 +89,7 @@ On one machine, with `kestrel bench`:
 ## Memory and idle cost
 
 At peak a replica is resident with about 410 MiB, and at most 430 MiB, joiners included. The heap may grow to 592 MiB, and about 170 MiB lie outside it.
-[Sizing](../docs/sizing.md#idle-cost) has the cost of an idle replica, and the memory in an hour at peak rate.
+[The sizing runs](sizing-runs.md#idle-cost) have the cost of an idle replica, and the memory in an hour at peak rate.
 
 ## The SDK
 

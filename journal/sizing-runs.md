@@ -1,9 +1,26 @@
 # The runs behind the sizing guide
 
-These runs were made on the way to release 0.1.0. [The sizing guide](../docs/sizing.md) summarizes them; this entry keeps each run's commit and method, and the worse runs.
+[The sizing guide](../docs/sizing.md) summarizes [the runs of 0.4.0](#disk-memory-and-idle-cost-of-040). The others were made on the way to release 0.1.0. This entry keeps each run's commit and method, and the worse runs.
 
 All figures below are from virtual machines with AMD EPYC cores and virtual disks, whose speed varies by up to a factor of 2.
 Signatures, TLS, `fsync` and client verification are on, and wide-area delays are emulated. A figure is one run unless it is a range.
+
+## Disk, memory and idle cost of 0.4.0
+
+One run each of `kestrel bench --report-only` on commit `ea01a705`, with the data on a disk. Replicas and banks shared 2 cores of a busy machine, except for 12 cores in the last row, so these runs give no latency.
+File sizes and CPU time were sampled every 10 s. Resident memory is the report's peak, or the largest sample in the first and the last row.
+
+| workload | resident MiB | other results |
+| --- | --- | --- |
+| three regions of 4, idle for 110 s | 484 | 7.5% of a core per replica at first, and 4.3 to 5.3% in the last minute |
+| then 130 s at 63 transfers/s, with `reference_bytes = [35, 35]` and `max_transfers_per_request = 1` | 492 | 13% of a core, falling to 7%. The segments grew by 841 KB in 90 s, so by about 150 bytes per entry. The log and the snapshots reached 14 MB, and the log was not pruned yet. |
+| one region of 4 with 10,000 banks and a million accounts, 95 s at 4,000 transfers/s | 507 to 554 | A snapshot had 10 to 11 MB. A run of 262,144 IDs had 27.0 bytes for each. |
+| one region of 4, 100 s at 40,000 transfers/s and 7.9 per signature | 516 to 537 | The log stayed at 117 to 129 MB. |
+| `history.toml` with 10 million entries, for 150 s | 503 to 510 | The joiner is included; we did not check that its backfill had finished. |
+| `connected-banks.toml` | 534 | A timeout of 240 s stopped the runner after the traffic, so it checked nothing. The other runs had no violation. |
+
+Not repeated, and so removed from the guide: the memory at 100 million entries, with 10,000 sessions and in an hour at peak, the latency of [connected banks](#connected-banks), and the [growth of the old generation](capacity.md#memory-in-long-runs).
+The guide's provision for 10,000 idle sessions still rests on the older run.
 
 ## Idle cost
 
