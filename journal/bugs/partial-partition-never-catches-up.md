@@ -18,3 +18,20 @@ With an unreachable sender, that gave 40 to 64 batches a second of a chain that 
 **Cost.** If the direct link returns during such a fetch, one answer of up to 4 MiB arrives twice. [Clock skew](clock-skew-stops-catch-up.md) needed a further fix.
 
 **Test.** `PartialPartitionTest`. It failed 4 of 4 seeds before the fix, and passed 6 of 6 after it.
+
+## A regression
+
+**Symptom.** After [a fix for thin links](thin-link-recovers-late.md), four of the test's five cases failed: the returning region lacked receipts at the deadline.
+
+**Cause.** That fix limited a later rank's fetch to 64 batches while the chain's relay reported a full link. A relay also reports that while its sender is unreachable.
+The limit so applied to fetches from the third region, whose link was idle.
+
+**Fix.** The limit, and the cancellation of a remote fetch, depend on the report for the link from the source's region, as a bypass does.
+
+| Variant | Cases passed, of 5 |
+| --- | --- |
+| no cancellation | 1 |
+| no limit | 5 |
+| both, by the source's link (chosen, since a full link keeps its limit) | 5 |
+
+**Wrong guesses.** We suspected the snapshot polls, the linger, the choice of sender and the shorter leader timeout. The two cases that we ran still failed with either of the last two reverted.

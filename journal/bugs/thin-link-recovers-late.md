@@ -23,3 +23,4 @@ One answer took 14 s, and as the replica's only open fetch it kept that replica 
 While its relay reports a full link, a later rank now asks for at most 64 batches, and drops such a fetch once a local peer is ahead of it. That seed recovers again.
 Making it also wait longer failed one seed of `RegionReturnTest`, with 5.19 s: a withholding relay reports a full link too. Dropping the fetch alone did not recover the seed.
 Whether this was also the cause of the earlier failures is not known. The remaining 20 s are the backlog at half a chain's rate.
+Both rules now use the report for the link from the source's region, since the chain's own [slowed the catch-up through a third region](partial-partition-never-catches-up.md#a-regression).

@@ -275,7 +275,7 @@ final class GapRepairer {
     boolean isSlow =
         open.endHeight != Long.MAX_VALUE
             ? open.deliveredHeight == open.startHeight
-            : !directory.isLocalPeer(open.source) && roles.isPinned();
+            : !directory.isLocalPeer(open.source) && isLinkLimited(open.source);
     return isSlow
         && nowNanos - open.startNanos > roundTrips.getEstimator(open.source).getSmoothedNanos()
         && claims.selectSource(
@@ -398,7 +398,17 @@ final class GapRepairer {
 
   /** A later rank gets few echoes, so it also heeds the relay's report of a full link. */
   private boolean isLinkIdle(PublicKey source, int rank) {
-    return roundTrips.isLinkIdle(source) && (rank == 0 || !roles.isPinned());
+    return roundTrips.isLinkIdle(source) && (rank == 0 || !isLinkLimited(source));
+  }
+
+  /**
+   * Returns whether the link from the cluster of {@code source} is reported as full. This chain's
+   * own pin does not describe a third region's link, and is also set while its sender is
+   * unreachable.
+   */
+  private boolean isLinkLimited(PublicKey source) {
+    Peer peer = directory.findPeer(source);
+    return peer != null && context.isLinkLimited().test(peer.clusterId());
   }
 
   /** Returns whether {@code source} is in a third region, and one small answer closes the gap. */
@@ -406,7 +416,7 @@ final class GapRepairer {
     Peer peer = directory.findPeer(source);
     return peer != null
         && peer.clusterId() != clusterId
-        && !context.isLinkLimited().test(peer.clusterId())
+        && !isLinkLimited(source)
         && isGapSmall(source);
   }
 
