@@ -489,3 +489,4 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A large message exceeded its own read quota](bugs/message-exceeds-read-quota.md)
 - [The launcher gave the gateway no XML libraries](bugs/launcher-omits-xml-libraries.md)
 - [Clearing system codes were case-sensitive](bugs/clearing-code-letter-case.md)
+- [A new home that lagged caused a permanent refusal](bugs/lagging-home-refuses-permanently.md)

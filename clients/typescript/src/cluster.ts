@@ -13,7 +13,7 @@ import {
 } from "./configuration.js";
 import { Domain, type SigningContext } from "./crypto.js";
 import { decodeTransferEntry, listRecordedKeys } from "./entry.js";
-import { convertFailure, type ProvenEntries } from "./frames.js";
+import { convertFailure, type Failure, type ProvenEntries } from "./frames.js";
 import { decodeCheckpoint, decodeRange, verifyCheckpoint, verifyRange } from "./receipt.js";
 import { Session } from "./session.js";
 import type { Receipt } from "./submission.js";
@@ -84,7 +84,9 @@ export class Cluster {
     const faultTolerance = getFaultTolerance(this.configuration);
     const sessions = statuses.filter(({ refusal }) => !refusal).map(({ session }) => session);
     if (sessions.length <= faultTolerance) {
-      const refusals = statuses.flatMap(({ refusal }) => refusal ?? []);
+      const refusals = statuses.flatMap(({ refusal, homeGeneration }) =>
+        refusal ? this.convertStaleRefusal(refusal, homeGeneration) : [],
+      );
       const countRefusals = (code: string) =>
         refusals.filter((other) => other.code === code).length;
       throw convertFailure(
@@ -195,6 +197,17 @@ export class Cluster {
   close(): void {
     this.isClosed = true;
     this.closeSessions(() => true);
+  }
+
+  /** Returns BEHIND for a WRONG_REGION from a voter that has not executed the verified move. */
+  private convertStaleRefusal(refusal: Failure, homeGeneration: number): Failure {
+    if (refusal.code !== "WRONG_REGION" || homeGeneration >= this.homeGeneration) {
+      return refusal;
+    }
+    const message =
+      `clusterId=${this.configuration.clusterId} has homeGeneration=${homeGeneration}, ` +
+      `expected ${this.homeGeneration}: it has not executed the bank's move; retry later`;
+    return { code: "BEHIND", message };
   }
 
   /** Adopts a later home generation on which f + 1 voters agree, and its cluster. */

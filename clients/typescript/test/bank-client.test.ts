@@ -14,6 +14,7 @@ import { ScriptedRegion } from "./scripted-region.js";
 
 const OUTAGE = { code: "NO_QUORUM", message: "injected by the test" };
 const SUSPENSION = { ...OUTAGE, code: "BANK_SUSPENDED" };
+const WRONG_REGION = { ...OUTAGE, code: "WRONG_REGION" };
 const directory = mkdtempSync(join(tmpdir(), "kestrel-bank-client-"));
 
 beforeEach(() => void (process.env.XDG_STATE_HOME = mkdtempSync(join(directory, "test-"))));
@@ -235,6 +236,36 @@ test("extends the timeout of a request by twice the extra delay, up to a limit",
   }
 
   assert.deepEqual(timeoutsMillis, [3_000, 6_000, 7_000]);
+});
+
+test("reports BEHIND until the new home has executed the move, and follows a move back", async (context) => {
+  const configuration = new ScriptedRegion(context).openClient().getConfiguration();
+  context.mock.restoreAll();
+  const key = { bankId: 1, keyId: 0, ...generateKeyPairSync("ed25519") };
+  const cluster = new Cluster(new SigningContext(Buffer.alloc(32)), key, [], configuration, [
+    { ...configuration, clusterId: 1 },
+  ]);
+  const createStatus = (homeGeneration: number, homeClusterId?: number) => ({
+    homeGeneration,
+    refusal: homeClusterId === undefined ? null : { ...WRONG_REGION, homeClusterId },
+  });
+  let statusesByClusterId = [createStatus(0, 1), createStatus(0)];
+  Object.assign(cluster, {
+    pollConfirmations: () => Promise.resolve(),
+    listVoterStatuses: () => [statusesByClusterId[cluster.getConfiguration().clusterId]],
+  });
+  const signal = new AbortController().signal;
+  await cluster.confirmConfiguration(signal);
+  assert.throws(() => cluster.requireWritable(), /WRONG_REGION/);
+
+  statusesByClusterId = [createStatus(1, 1), createStatus(0, 0)];
+  await cluster.confirmConfiguration(signal);
+  assert.throws(() => cluster.requireWritable(), /BEHIND: clusterId=1 has homeGeneration=0/);
+
+  statusesByClusterId = [createStatus(2), createStatus(2, 0)];
+  await cluster.confirmConfiguration(signal);
+  assert.equal(cluster.getConfiguration().clusterId, 0);
+  assert.equal(cluster.requireWritable().sessions.length, 1);
 });
 
 test("takes the (f + 1)-th highest extra delay", (context) => {

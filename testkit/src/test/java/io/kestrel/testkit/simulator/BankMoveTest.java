@@ -6,12 +6,17 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Signer;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The simulation's checkers verify every receipt, and that no ID has two entries. */
@@ -21,9 +26,8 @@ class BankMoveTest {
   private static final int FIRST_HOME = 1;
   private static final int BANK = SimulatedBanks.getFirstBankId(FIRST_HOME);
 
-  private final Simulation simulation =
-      new Simulation(SimulationSettings.create(1, 4, 4, 4)).start();
-  private final SimulatedBanks banks = simulation.getBanks();
+  private Simulation simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4)).start();
+  private SimulatedBanks banks = simulation.getBanks();
 
   @Test
   void movesBackAndForthUnderLoadWithAShortPause() {
@@ -88,6 +92,95 @@ class BankMoveTest {
       assertThat(receipt.getEntry().origin().clusterId()).isEqualTo(2);
     }
     awaitReceipt(banks.submitThrough(openBank(FIRST_HOME), banks.createTransfer(BANK)), TIMEOUT);
+  }
+
+  @Test
+  void refusesTemporarilyUntilTheNewHomeHasExecutedTheMove() {
+    awaitReceipt(banks.submitNew(BANK), TIMEOUT);
+    Cancellable partition = isolateReplicas(2);
+    moveBank(2);
+    simulation.runFor(Duration.ofMillis(500));
+    Transfer transfer = banks.createTransfer(BANK);
+
+    assertTemporaryRefusal(banks.submit(BANK, transfer));
+
+    partition.cancel();
+    simulation.runFor(Duration.ofSeconds(15));
+    assertSavedAt(2, banks.submit(BANK, transfer));
+    simulation.finish(TIMEOUT);
+  }
+
+  @Test
+  void followsAMoveBackFromAHomeThatHasExecutedNeitherMove() {
+    awaitReceipt(banks.submitNew(BANK), TIMEOUT);
+    isolateReplicas(2);
+    moveBank(2);
+    simulation.runFor(Duration.ofMillis(500));
+    Transfer transfer = banks.createTransfer(BANK);
+    assertTemporaryRefusal(banks.submit(BANK, transfer));
+
+    moveBank(FIRST_HOME);
+    simulation.runFor(Duration.ofMillis(500));
+
+    assertSavedAt(FIRST_HOME, banks.submit(BANK, transfer));
+  }
+
+  @Test
+  void refusesTemporarilyUntilTheSuccessorHasExecutedTheRetirement() {
+    // A majority must remain without the retired region and its isolated successor.
+    simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4, 4)).start();
+    banks = simulation.getBanks();
+    awaitReceipt(banks.submitNew(BANK), TIMEOUT);
+    Cancellable partition = isolateReplicas(2);
+    assertThat(
+            simulation.await(
+                "the retirement", simulation.getOperator().retireRegion(FIRST_HOME, 2), TIMEOUT))
+        .isEqualTo(ResultCode.OK);
+
+    simulation.runFor(Duration.ofMillis(500));
+    List<CompletableFuture<Outcome>> submissions = new ArrayList<>();
+    for (int index = 0; index < 10; index++) {
+      submissions.add(banks.submitNew(BANK));
+      simulation.runFor(Duration.ofMillis(500));
+    }
+    submissions.forEach(this::assertTemporaryRefusal);
+
+    partition.cancel();
+    simulation.runFor(Duration.ofSeconds(15));
+    assertSavedAt(2, banks.submitNew(BANK));
+  }
+
+  /** Cuts the links between {@code clusterId} and all other replicas. Clients still reach it. */
+  private Cancellable isolateReplicas(int clusterId) {
+    String region = simulation.getRegions().get(clusterId);
+    Set<Host> replicaHosts =
+        IntStream.range(0, simulation.getRegions().size())
+            .mapToObj(simulation::getReplicas)
+            .flatMap(List::stream)
+            .map(SimulatedReplica::getHost)
+            .collect(Collectors.toSet());
+    Cancellable partition =
+        simulation
+            .getLinks()
+            .cutLinks(
+                (from, to) ->
+                    replicaHosts.contains(from)
+                        && replicaHosts.contains(to)
+                        && from.region().equals(region) != to.region().equals(region));
+    simulation.runFor(Duration.ofSeconds(1));
+    return partition;
+  }
+
+  private void assertTemporaryRefusal(CompletableFuture<Outcome> submission) {
+    assertThat(simulation.await("the refusal", submission, MAX_PAUSE))
+        .isInstanceOfSatisfying(
+            Outcome.Refused.class,
+            refused -> assertThat(refused.code()).isIn(ErrorCode.BEHIND, ErrorCode.NOT_ORDERED));
+  }
+
+  private void assertSavedAt(int clusterId, CompletableFuture<Outcome> submission) {
+    assertThat(awaitReceipt(submission, MAX_PAUSE).getEntry().origin().clusterId())
+        .isEqualTo(clusterId);
   }
 
   private BankClient openBank(int clusterId) {

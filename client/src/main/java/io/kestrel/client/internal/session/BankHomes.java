@@ -1,5 +1,7 @@
 package io.kestrel.client.internal.session;
 
+import io.kestrel.client.state.ClusterRecord;
+import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.api.Acknowledgement;
 import io.kestrel.protocol.api.Authenticate;
 import io.kestrel.protocol.api.ClientFrame;
@@ -26,6 +28,7 @@ final class BankHomes {
   record Home(int clusterId, int generation) {}
 
   private final SessionEnvironment environment;
+  private final TrustedState trustedState;
   private final Runnable changeListener;
   private final Map<Integer, Home> homesByBankId = new HashMap<>();
   private final Map<Integer, Long> checkedMoveCountsByBankId = new HashMap<>();
@@ -37,14 +40,34 @@ final class BankHomes {
   /** The highest count that a correct voter of a readable session reported at the last tick. */
   private long moveCount;
 
-  BankHomes(SessionEnvironment environment, Runnable changeListener) {
+  BankHomes(SessionEnvironment environment, TrustedState trustedState, Runnable changeListener) {
     this.environment = environment;
+    this.trustedState = trustedState;
     this.changeListener = changeListener;
   }
 
   /** Returns null unless the bank is known to have moved. */
   @Nullable Home findHome(int bankId) {
     return homesByBankId.get(bankId);
+  }
+
+  /**
+   * Returns BEHIND for a WRONG_REGION from a ledger that lacks a verified move of the bank or
+   * retirement of its home, and otherwise {@code failure}. With {@code bank_moved}, WRONG_REGION is
+   * temporary already, and may report a later move.
+   */
+  Failure convertStaleRefusal(Principal principal, int clusterId, Failure failure) {
+    OptionalInt bankId = principal.findBankId();
+    if (failure.getCode() != ErrorCode.WRONG_REGION || failure.getBankMoved() || bankId.isEmpty()) {
+      return failure;
+    }
+    ClusterRecord namedHome = trustedState.getState().findCluster(failure.getHomeClusterId());
+    return findHome(bankId.getAsInt()) != null || (namedHome != null && namedHome.isRetired())
+        ? Failures.create(
+            ErrorCode.BEHIND,
+            "a voter of clusterId=%d has not executed the change of the home of bankId=%d from clusterId=%d; retry later"
+                .formatted(clusterId, bankId.getAsInt(), failure.getHomeClusterId()))
+        : failure;
   }
 
   /** Returns whether a reported move may be this bank's. */

@@ -44,6 +44,7 @@ public final class ClusterSession {
   private final SessionEnvironment environment;
   private final TrustedState trustedState;
   private final ConfigurationFollower follower;
+  private final BankHomes bankHomes;
   private final int clusterId;
   private final Runnable changeListener;
   private final ReplicaSelector selector;
@@ -67,11 +68,13 @@ public final class ClusterSession {
       SessionEnvironment environment,
       TrustedState trustedState,
       ConfigurationFollower follower,
+      BankHomes bankHomes,
       int clusterId,
       Runnable changeListener) {
     this.environment = environment;
     this.trustedState = trustedState;
     this.follower = follower;
+    this.bankHomes = bankHomes;
     this.clusterId = clusterId;
     this.changeListener = changeListener;
     this.selector = new ReplicaSelector(environment.scheduler(), environment.random());
@@ -355,6 +358,11 @@ public final class ClusterSession {
     @Override
     public Certified<Checkpoint> verifyCheckpoint(ByteString checkpoint) {
       return ClusterSession.this.verifyCheckpoint(checkpoint);
+    }
+
+    @Override
+    public Failure convertFailure(Principal principal, Failure failure) {
+      return bankHomes.convertStaleRefusal(principal, clusterId, failure);
     }
   }
 }

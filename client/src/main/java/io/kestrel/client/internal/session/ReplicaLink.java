@@ -45,6 +45,11 @@ public final class ReplicaLink implements FrameListener {
     void onConfigurationProofs(ReplicaLink link, ConfigurationProofs proofs);
 
     Certified<Checkpoint> verifyCheckpoint(ByteString checkpoint);
+
+    /** Returns the failure to report for a call of {@code principal}. Does not throw. */
+    default Failure convertFailure(Principal principal, Failure failure) {
+      return failure;
+    }
   }
 
   /** A borrowed principal is one that the stream had accepted, for a call that names none. */
@@ -416,7 +421,7 @@ public final class ReplicaLink implements FrameListener {
       }
     }
     if (calls.remove(frame.getCallId()) != null && failure != null) {
-      call.listener.onFailure(failure);
+      call.listener.onFailure(pushHandler.convertFailure(call.principal, failure));
     }
   }
 

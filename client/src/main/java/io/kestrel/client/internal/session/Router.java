@@ -102,7 +102,7 @@ public final class Router {
     this.topologyFollower =
         new TopologyFollower(
             environment, trustedState, this::findTopologySession, this::updateHome);
-    this.bankHomes = new BankHomes(environment, this::reportChange);
+    this.bankHomes = new BankHomes(environment, trustedState, this::reportChange);
     this.seeds = new SeedLinks(environment, seedAddresses);
     this.successorSearch =
         new SuccessorSearch(
@@ -542,7 +542,7 @@ public final class Router {
 
   private ClusterSession openSession(int clusterId) {
     return new ClusterSession(
-        environment, trustedState, configurationFollower, clusterId, this::reportChange);
+        environment, trustedState, configurationFollower, bankHomes, clusterId, this::reportChange);
   }
 
   private void reportChange() {
