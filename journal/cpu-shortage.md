@@ -97,3 +97,20 @@ Each row is one run of `peak.toml`, for the worst region. The runs did not alter
 
 In the second row, most seconds had 505 / 610 ms. The two first joins raised the p99 to 830 and 850 ms, and the third, which met a merge of ID runs, to 1,280.
 The batch interval accounts for about 250 ms of the 610, and [a shorter one is slower](pacing.md#below-the-cap-on-12-cores). So the goal needs cheaper rounds.
+
+## Against 0.3.0 on 12 cores
+
+`taskset -c 0-11 bin/kestrel bench workloads/peak.toml --report-only` ran with default settings on a quiet 32-core machine with one disk. The rows are in the order of the runs, and each latency is the worst region's.
+No run had a violation or an unknown outcome.
+
+| build | p50, ms | p99, ms | median second's p99, ms | refused, of 4.4 million | last refusal, s after the load starts | replicas' CPU time, s | transfers per signature |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 1,822 | infinite | 2,585 | 41,210 | 41 | 1,697 | 15.3 |
+| `ea01a705` | 599 | 1,296 | 733 | 0 | 17 | 1,550 | 9.1 |
+| 0.3.0 | 1,849 | 4,093 | 2,675 | 185 | 32 | 1,632 | 14.4 |
+| `ea01a705` | 580 | 1,194 | 718 | 0 | 16 | 1,561 | 8.8 |
+| 0.3.0 | 1,201 | 2,689 | 1,655 | 0 | 22 | 1,628 | 9.9 |
+| `ea01a705` | 646 | 1,204 | 810 | 0 | 13 | 1,537 | 10.2 |
+
+The count of refusals excludes the warm-up of 30 s. Every run of `ea01a705` had less than half the p99 of 0.3.0's best, and **still misses the goal of 500 ms**.
+These runs replace that of `70533b96` in the docs: 518 / 913 ms and 1,515 s of CPU time. It was faster, but on tmpfs, and did not alternate with them.
