@@ -149,6 +149,36 @@ class FeedTest extends ScriptedTestBase {
   }
 
   @Test
+  void pollingConsumerCatchesUpAfterAVoterSkipsEverySecondEntry() {
+    Feed feed = payee.openFeed(0);
+    scheduler.advance(Duration.ofMillis(300));
+    AtomicReference<ScriptedReplica> faultyVoter = new AtomicReference<>();
+    AtomicInteger pushCount = new AtomicInteger();
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      voter.filterOutput(
+          frame ->
+              frame.hasFeed()
+                      && (faultyVoter.compareAndSet(null, voter) || voter.equals(faultyVoter.get()))
+                      && pushCount.incrementAndGet() % 2 == 0
+                  ? null
+                  : frame);
+    }
+    List<Long> positions = new ArrayList<>();
+
+    for (int pollIndex = 0; pollIndex < 6; pollIndex++) {
+      for (int index = 0; index < 50; index++) {
+        recordTransfers(1);
+        scheduler.advance(Duration.ofMillis(20));
+      }
+      await(feed.readNext()).forEach(entry -> positions.add(entry.getPosition()));
+    }
+
+    assertThat(positions).isEqualTo(LongStream.range(0, 300).boxed().toList());
+    recordTransfers(1);
+    assertDelivers(feed, 300, 301, Duration.ofMillis(1));
+  }
+
+  @Test
   void leavesVoterThatStopsPushing() {
     Feed feed = payee.openFeed(0);
     scheduler.advance(Duration.ofMillis(300));

@@ -252,7 +252,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
         pushConfigurationProof(header.epoch());
       }
     }
-    router.feeds().onEntriesExecuted(firstPosition);
+    router.feeds().onEntriesExecuted();
     if (!payload.commands().isEmpty()) {
       dropRevokedAccess();
     }

@@ -13,6 +13,7 @@ import io.kestrel.client.ReservationStatus;
 import io.kestrel.client.ReturnStatus;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.transfer.Action;
@@ -136,6 +137,45 @@ class SettlementTest {
     assertResult(
         getBank(PAYEE).commitReservation(createId(), reservation, 700),
         ResultCode.RESERVATION_NOT_OPEN);
+  }
+
+  @Test
+  void pushesEveryExpiryToBothBanksAndNoOther() {
+    SimulatedReplica replica = simulation.getReplicas(1).getFirst();
+    List<FrameClient> clients = new ArrayList<>();
+    List<Long> callIds = new ArrayList<>();
+    for (int bankId : List.of(PAYER, PAYEE, THIRD)) {
+      clients.add(new FrameClient(simulation, replica).authenticateBank(bankId));
+      callIds.add(clients.getLast().startCall(Calls.subscribeToFeed(bankId)));
+    }
+    Instant deadline = getTimeIn(6);
+    List<TransferReceipt> reservations = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      reservations.add(
+          assertResult(
+              getBank(PAYER).createReservation(createPayment(1), deadline), ResultCode.RESERVED));
+    }
+
+    simulation.runFor(Duration.ofSeconds(10));
+
+    List<Long> expectedPositions =
+        Stream.concat(
+                reservations.stream(),
+                reservations.stream()
+                    .map(reservation -> readReservation(PAYER, reservation).end().orElseThrow()))
+            .map(TransferReceipt::getPosition)
+            .sorted()
+            .toList();
+    List<List<Long>> pushedPositions = new ArrayList<>();
+    for (int index = 0; index < clients.size(); index++) {
+      pushedPositions.add(
+          List.copyOf(
+              clients
+                  .get(index)
+                  .getPushedEntries(ServerFrame::getFeed, callIds.get(index))
+                  .keySet()));
+    }
+    assertThat(pushedPositions).isEqualTo(List.of(expectedPositions, expectedPositions, List.of()));
   }
 
   @Test

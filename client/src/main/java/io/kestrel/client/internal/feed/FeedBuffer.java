@@ -48,7 +48,7 @@ public final class FeedBuffer {
   /** Adds a proved entry, or throws VerificationException if it is not in the feed. */
   public void addEntry(EntryReceipt entry) {
     long previousPosition = list.getPreviousPosition(entry);
-    newestPosition = Math.max(newestPosition, entry.getPosition());
+    recordPosition(entry.getPosition());
     if (entry.getPosition() >= nextPosition
         && items.putIfAbsent(
                 entry.getPosition(), new Item((TransferReceipt) entry, previousPosition))
@@ -59,6 +59,11 @@ public final class FeedBuffer {
         releaseRange(items.pollLastEntry().getValue().receipt.getSharedRange());
       }
     }
+  }
+
+  /** Records that the feed has a proved entry at {@code position}, without retaining it. */
+  void recordPosition(long position) {
+    newestPosition = Math.max(newestPosition, position);
   }
 
   private void retainRange(RangeReceipt range) {

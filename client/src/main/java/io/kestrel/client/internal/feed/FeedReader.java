@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * but not that it has stopped. So the other voters are asked in turn for the newest entry, and a
  * subscription that falls a whole probe behind moves to another voter. One whose voter is still
  * pushing gets longer: it probably has a backlog, and reading the same entries would cost far more.
+ *
+ * <p>A call may close only one gap. So the pushes after a skipped entry are not buffered, which
+ * leaves one gap per subscription, and the next probe moves the subscription to another voter.
  */
 public final class FeedReader {
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -263,6 +266,9 @@ public final class FeedReader {
     if (subscription != null && subscription.isBehind()) {
       subscription.getLink().penalize("it withholds the feed of bankId=" + bankId);
       unsubscribe();
+    } else if (subscription != null && subscription.hasSkippedEntry) {
+      // No penalty: a correct voter skips entries after a queue overflow or a snapshot.
+      unsubscribe();
     }
     ensureSubscription();
     probe.finish();
@@ -333,6 +339,8 @@ public final class FeedReader {
     private long duePosition = Entry.NO_POSITION;
 
     private int overdueCount;
+    private long lastPushedPosition = Entry.NO_POSITION;
+    boolean hasSkippedEntry;
 
     Subscription(ClusterSession session, ReplicaLink link) {
       super(scheduler, link);
@@ -356,7 +364,15 @@ public final class FeedReader {
     @Override
     public void onEntries(Receipt receipt) {
       for (EntryReceipt entry : EntryReceipt.listEntries(receipt)) {
-        buffer.addEntry(entry);
+        long previousPosition = list.getPreviousPosition(entry);
+        hasSkippedEntry |=
+            lastPushedPosition != Entry.NO_POSITION && previousPosition > lastPushedPosition;
+        lastPushedPosition = entry.getPosition();
+        if (hasSkippedEntry) {
+          buffer.recordPosition(entry.getPosition());
+        } else {
+          buffer.addEntry(entry);
+        }
         pushedPosition = Math.max(pushedPosition, entry.getPosition());
       }
       deliverEntries();

@@ -42,6 +42,9 @@ public final class Feeds {
   private final EntryStore store;
   private final Map<Integer, List<Subscription>> subscriptionsByBank = new LinkedHashMap<>();
 
+  /** No subscription awaits a scan of the entries below this position. */
+  private long scanStartPosition;
+
   public Feeds(Ledger ledger, EntryStore store) {
     this.ledger = ledger;
     this.store = store;
@@ -54,6 +57,7 @@ public final class Feeds {
     Subscription subscription = new Subscription(session, callId);
     subscriptionsByBank.computeIfAbsent(bankId, _ -> new ArrayList<>()).add(subscription);
     subscription.pushEntry(ledger.getLastBankPosition(bankId));
+    scanStartPosition = store.getSize();
   }
 
   public void unsubscribe(ClientSession session, int bankId) {
@@ -63,11 +67,10 @@ public final class Feeds {
     }
   }
 
-  /**
-   * Pushes the transfers among the entries from {@code firstPosition}, which have just executed.
-   */
-  public void onEntriesExecuted(long firstPosition) {
-    long position = firstPosition;
+  /** Pushes the transfers of the batch that has just executed, and the expiries before them. */
+  public void onEntriesExecuted() {
+    long position = scanStartPosition;
+    scanStartPosition = store.getSize();
     while (!subscriptionsByBank.isEmpty() && position < store.getSize()) {
       List<byte[]> entries =
           store.readEntries(new PositionRange(position, store.getSize()), SCAN_BYTES);
@@ -98,6 +101,7 @@ public final class Feeds {
           pushToBank(bankId, ledger.getLastBankPosition(bankId));
         });
     subscriptionsByBank.values().removeIf(List::isEmpty);
+    scanStartPosition = store.getSize();
   }
 
   private static boolean endIfUnauthorized(Subscription subscription, int bankId) {
