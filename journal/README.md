@@ -232,6 +232,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A file saved as Windows-1252 had false conflicts](bugs/windows-1252-false-conflict.md)
 - [A file with references exited with 0 although another file had paid it](bugs/subset-file-reported-paid.md)
 - [A follower's padded bundles exhausted its peers' heaps](bugs/padded-bundles-exhaust-heap.md)
+- [A gateway answered ISO 20022 messages with 504 after its key was revoked](bugs/revoked-key-message-times-out.md)
 - [A gateway served retained feed entries after its key was revoked](bugs/feed-cache-after-revocation.md)
 - [A gateway signed an expired submission again after another had refused its ID](bugs/expired-request-resent.md)
 - [A held-back resend is paid again once it drops its UETR](bugs/pending-resend-drops-uetr.md)
@@ -260,6 +261,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A pacs.002 omitted most of a transaction's possible payments](bugs/result-truncates-candidates.md)
 - [A paid file cannot be repeated at 256 kbit/s](bugs/slow-link-rerun-fails.md)
 - [A paused process paid an ID that another had refused meanwhile](bugs/inbox-submission-paid-after-refusal.md)
+- [A polling consumer of a feed fell behind without bound](bugs/polling-feed-falls-behind.md)
 - [A process missed a generation of sent IDs that began like the previous one](bugs/sent-log-generations-confused.md)
 - [A process read behind a receipt of another process of its state file](bugs/shared-state-read-behind.md)
 - [A profile that had listed a retirement still trusted the retired keys](bugs/retirement-not-kept.md)

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -46,7 +47,9 @@ class Iso20022Test {
   @BeforeAll
   void startNetwork(@TempDir Path temporaryDirectory) throws Exception {
     directory = temporaryDirectory;
-    network = new BankNetwork(directory, List.of("frankfurt", "sydney", "frankfurt", "frankfurt"));
+    network =
+        new BankNetwork(
+            directory, List.of("frankfurt", "sydney", "frankfurt", "frankfurt", "frankfurt"));
     network.executeCommand(
         IntStream.rangeClosed(1, 4)
             .mapToObj(
@@ -336,6 +339,34 @@ class Iso20022Test {
     assertPost(payee, "/match", message.replace("Chidi", "Ngozi"), 409, "RJCT AM05");
     assertPost(payee, "/match", message.replace("10.00", "11.00"), 409, "RJCT AM05");
     assertPost(payee, "", message, 400, "RJCT RC01");
+  }
+
+  @Test
+  void deniesEveryMessageOnceItsKeyIsRevoked() throws Exception {
+    network.executeCommand(List.of(createEntry(5, "GGGGDEF0", 500L)));
+    UUID id = UUID.randomUUID();
+    String incoming = createMessage("pacs008", id).replace("FFFFAUS0", "GGGGDEF0");
+    try (GatewayProcess revoked = new GatewayProcess(network.getProfileFile(5))) {
+      revoked.waitUntilReady();
+      assertPost(payer, "", incoming, 200, "ACSC");
+      waitForReply(revoked, "/v1/directory", "GGGGDEF0");
+      assertPost(revoked, "/match", incoming, 200, "ACSC");
+
+      network.executeCommand(List.of(new RegistryOperation.RevokeBankKey(5, 0)));
+      waitForReply(revoked, "/v1/checkpoint", "key_revoked");
+
+      Map<String, Integer> statusByCall = new TreeMap<>();
+      statusByCall.put("match", revoked.sendPost("/v1/iso20022/match", incoming).status());
+      for (String name : List.of("pacs002", "pacs004", "pacs008", "pacs009", "pacs028")) {
+        String ownAgent =
+            name.equals("pacs002") || name.equals("pacs004") ? "FFFFAUS0" : "AAAADEF0";
+        String message = createMessage(name, id).replace(ownAgent, "GGGGDEF0");
+        statusByCall.put(name, revoked.sendPost("/v1/iso20022", message).status());
+      }
+      String unroutable = createMessage("pacs008", id).replace("AAAADEF0", "ZZZZDEF0");
+      statusByCall.put("unroutable", revoked.sendPost("/v1/iso20022", unroutable).status());
+      assertThat(statusByCall.values()).as(statusByCall.toString()).containsOnly(403);
+    }
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The calls that take an ISO 20022 message, and answer with a pacs.002. Thread-safe. */
@@ -98,7 +99,13 @@ final class MessageRoutes {
                 metrics.countOutcome(outcome);
                 outcomeStatuses.add(SubmissionRoutes.selectStatus(outcome));
               });
-      return Response.createXml(selectStatus(answer.states(), outcomeStatuses), answer.report());
+      Set<Integer> callStatuses =
+          outcomeStatuses.isEmpty()
+              ? answer.readErrorCodes().stream()
+                  .map(HttpError::selectStatus)
+                  .collect(Collectors.toSet())
+              : outcomeStatuses;
+      return Response.createXml(selectStatus(answer.states(), callStatuses), answer.report());
     } finally {
       metrics.finishSubmission(message.getTransactionCount(), System.nanoTime() - startNanos);
     }
@@ -106,12 +113,12 @@ final class MessageRoutes {
 
   /**
    * A message with a pending transaction must be repeated. It has a refusal's status only if that
-   * applies to all of its submissions.
+   * applies to all of its submissions or, if it made none, to all of its failed reads.
    */
-  static int selectStatus(Set<TransactionStatus.State> states, Set<Integer> outcomeStatuses) {
+  static int selectStatus(Set<TransactionStatus.State> states, Set<Integer> callStatuses) {
     if (states.contains(TransactionStatus.State.PENDING)) {
       return Stream.of(HTTP_FORBIDDEN, HttpError.HTTP_TOO_MANY_REQUESTS, HTTP_UNAVAILABLE)
-          .filter(status -> outcomeStatuses.equals(Set.of(status)))
+          .filter(status -> callStatuses.equals(Set.of(status)))
           .findAny()
           .orElse(HTTP_GATEWAY_TIMEOUT);
     }

@@ -3,12 +3,14 @@ package io.kestrel.paymentfiles;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentResolver;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.paymentfiles.iso20022.RefusalException;
 import io.kestrel.paymentfiles.iso20022.Route;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
@@ -26,6 +28,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -51,6 +54,8 @@ final class FileSubmission {
 
   /** Set by the first failed read. No read follows it, since each would wait for a timeout. */
   private volatile @Nullable String readFailure;
+
+  private final Set<ErrorCode> readErrorCodes = ConcurrentHashMap.newKeySet();
 
   /** Sends nothing but the first row of a {@code --batch}. */
   FileSubmission(
@@ -395,10 +400,18 @@ final class FileSubmission {
         result.instruction(), InstructionResult.Status.PENDING, "unknown: " + readFailure);
   }
 
+  /** Returns the codes of the failed reads. */
+  Set<ErrorCode> getReadErrorCodes() {
+    return Set.copyOf(readErrorCodes);
+  }
+
   private <T> Optional<T> readLedger(Supplier<T> reader) {
     try {
       return readFailure == null ? Optional.of(reader.get()) : Optional.empty();
     } catch (CompletionException exception) {
+      if (exception.getCause() instanceof KestrelException cause) {
+        readErrorCodes.add(cause.getCode());
+      }
       readFailure = String.valueOf(requireNonNull(exception.getCause()).getMessage());
     } catch (CommandFailure failure) {
       readFailure = String.valueOf(failure.getMessage());

@@ -3,6 +3,7 @@ package io.kestrel.paymentfiles;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.BankClient;
+import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Verified;
 import io.kestrel.command.CommandFailure;
@@ -12,6 +13,7 @@ import io.kestrel.paymentfiles.iso20022.RefusalException;
 import io.kestrel.paymentfiles.iso20022.StatusReportWriter;
 import io.kestrel.paymentfiles.iso20022.TransactionStatus;
 import io.kestrel.paymentfiles.iso20022.TransactionStatus.State;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import java.io.IOException;
 import java.io.Writer;
@@ -19,8 +21,10 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -42,6 +46,7 @@ final class FollowUpRun {
   private final FollowUpProcessor processor;
   private final InstructionSpool spool;
   private final MessageHeader header;
+  private final Set<ErrorCode> readErrorCodes = ConcurrentHashMap.newKeySet();
 
   /**
    * Set by the first pending transaction. No later page starts, since each would wait for a
@@ -79,7 +84,7 @@ final class FollowUpRun {
           stopStatus != null
               ? Collections.nCopies(tasks.size(), stopStatus)
               : tasks.stream()
-                  .gather(Gatherers.mapConcurrent(PAGE_TRANSACTION_COUNT, FollowUpRun::runTask))
+                  .gather(Gatherers.mapConcurrent(PAGE_TRANSACTION_COUNT, this::runTask))
                   .toList();
       for (int index = 0; index < tasks.size(); index++) {
         TransactionStatus status = statuses.get(index);
@@ -134,12 +139,20 @@ final class FollowUpRun {
     }
   }
 
-  private static TransactionStatus runTask(Task task) {
+  /** Returns the codes of the failed reads that left a transaction pending. */
+  Set<ErrorCode> getReadErrorCodes() {
+    return Set.copyOf(readErrorCodes);
+  }
+
+  private TransactionStatus runTask(Task task) {
     try {
       return task.action().get();
     } catch (RefusalException refusal) {
       return refusal.toStatus();
     } catch (CompletionException exception) {
+      if (exception.getCause() instanceof KestrelException cause) {
+        readErrorCodes.add(cause.getCode());
+      }
       return createPending("unknown: " + requireNonNull(exception.getCause()).getMessage());
     } catch (CommandFailure failure) {
       return createPending("unknown: " + failure.getMessage());

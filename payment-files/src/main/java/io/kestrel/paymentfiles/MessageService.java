@@ -8,6 +8,7 @@ import io.kestrel.client.TransferReceipt;
 import io.kestrel.command.Staleness;
 import io.kestrel.paymentfiles.iso20022.StatusReportWriter;
 import io.kestrel.paymentfiles.iso20022.TransactionStatus.State;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.support.InputException;
@@ -80,8 +81,10 @@ public final class MessageService implements AutoCloseable {
 
   /**
    * A pacs.002, and the states of its transactions. An invalid message is {@link State#REFUSED}.
+   *
+   * @param readErrorCodes the codes of the reads that failed
    */
-  public record Answer(String report, Set<State> states) {}
+  public record Answer(String report, Set<State> states, Set<ErrorCode> readErrorCodes) {}
 
   private static final long LOOKUP_LINGER_MILLIS = 5;
 
@@ -115,22 +118,23 @@ public final class MessageService implements AutoCloseable {
       return rejectMessage(message, message.errors);
     }
     LedgerClient ledger = new CachedClient(outcomeListener);
-    Writer report = new StringBuilderWriter();
     try {
-      Set<State> states =
-          header.ordersPayments(message.options)
-              ? submitPayments(ledger, message, header.createWriter(report))
-              : new FollowUpRun(bank, ledger, message.spool, header, outcomeListener)
-                  .writeReport(report, status -> status)
-                  .keySet();
-      return new Answer(report.toString(), states);
+      if (header.ordersPayments(message.options)) {
+        return submitPayments(ledger, message, header);
+      }
+      Writer report = new StringBuilderWriter();
+      FollowUpRun run = new FollowUpRun(bank, ledger, message.spool, header, outcomeListener);
+      Set<State> states = run.writeReport(report, status -> status).keySet();
+      return new Answer(report.toString(), states, run.getReadErrorCodes());
     } catch (InputException exception) {
       return rejectMessage(message, String.valueOf(exception.getMessage()));
     }
   }
 
-  private Set<State> submitPayments(LedgerClient ledger, Message message, ResultWriter writer)
+  private Answer submitPayments(LedgerClient ledger, Message message, MessageHeader header)
       throws IOException, InterruptedException {
+    Writer report = new StringBuilderWriter();
+    ResultWriter writer = header.createWriter(report);
     LedgerClient.BankStatus status =
         FileSubmission.prepareBank(ledger, message.spool, "the message");
     Set<State> states = EnumSet.noneOf(State.class);
@@ -144,15 +148,15 @@ public final class MessageService implements AutoCloseable {
           states.add(result.toTransactionStatus().state());
         }
       }
+      writer.finish();
+      return new Answer(report.toString(), states, submission.getReadErrorCodes());
     }
-    writer.finish();
-    return states;
   }
 
   private static Answer rejectMessage(Message message, String errors) throws IOException {
     Writer report = new StringBuilderWriter();
     StatusReportWriter.writeRejection(report, message.id, message.name, errors.lines().toList());
-    return new Answer(report.toString(), Set.of(State.REFUSED));
+    return new Answer(report.toString(), Set.of(State.REFUSED), Set.of());
   }
 
   @Override
