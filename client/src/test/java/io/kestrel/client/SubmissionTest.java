@@ -15,6 +15,7 @@ import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.transfer.Action;
+import io.kestrel.protocol.transfer.Group;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.ReservationRef;
 import io.kestrel.protocol.transfer.Transfer;
@@ -68,6 +69,31 @@ class SubmissionTest extends ScriptedTestBase {
     assertThat(getPreferredVoter().getReceivedRequests())
         .extracting(Request::getTransferCount)
         .containsExactly(1, 4, 4, 2);
+  }
+
+  @Test
+  void groupsDoNotSplitTheRequestOfThePaymentsAroundThem() {
+    for (var voter : getHome().getVoters()) {
+      voter.markBanksMigrated();
+      voter.markBanksStartedMigrated();
+    }
+    BankClient bank = openActiveBank();
+    List<Group.Leg> legs = List.of(new Group.Leg(PAYER, PAYEE, 1, "EUR", new byte[0]));
+    Group group = new Group(Long.MAX_VALUE, legs, List.of());
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+
+    for (int index = 0; index < 3; index++) {
+      outcomes.add(bank.submit(createTransfer(1)));
+      outcomes.add(bank.submit(Transfer.createGroup(new UUID(7, index), group)));
+    }
+    scheduler.advance(Duration.ofMillis(10));
+
+    List<Request> requests = getPreferredVoter().getReceivedRequests();
+    assertThat(requests).extracting(Request::getTransferCount).containsExactly(1, 3, 1, 1, 1);
+    assertThat(requests.subList(2, 5))
+        .extracting(request -> request.getTransfer(0).id())
+        .containsExactly(new UUID(7, 0), new UUID(7, 1), new UUID(7, 2));
+    outcomes.forEach(outcome -> assertSaved(outcome, ONE_COMMIT));
   }
 
   @Test

@@ -160,15 +160,25 @@ public final class BankQueue {
     return submissions.size();
   }
 
-  /** Takes the oldest submissions that can share a request. */
+  /**
+   * Takes the oldest submission and, if it can share a request, the others among the oldest {@code
+   * maxCount} that can. Groups and returns between them stay queued, so that they do not split the
+   * request (journal/settlement-load.md). Requires a queue that is not empty.
+   */
   List<Submission> takeRequest(int maxCount) {
-    long sharingCount =
-        submissions.stream()
-            .limit(maxCount)
-            .takeWhile(submission -> sharesRequest(submission.getTransfer().getKind()))
-            .takeWhile(submission -> !needsHistoryCheck(submission))
-            .count();
-    return takeSubmissions(Math.max((int) sharingCount, 1));
+    List<Submission> taken = new ArrayList<>();
+    Deque<Submission> skipped = new ArrayDeque<>(0);
+    while (taken.size() + skipped.size() < maxCount && !submissions.isEmpty()) {
+      TransferKind kind = submissions.element().getTransfer().getKind();
+      if (isBlockedByHistoryCheck()
+          || kind == TransferKind.MIGRATION
+          || (taken.isEmpty() && !sharesRequest(kind))) {
+        break;
+      }
+      (sharesRequest(kind) ? taken : skipped).add(submissions.remove());
+    }
+    skipped.descendingIterator().forEachRemaining(submissions::addFirst);
+    return taken.isEmpty() ? takeSubmissions(1) : taken;
   }
 
   List<Submission> takeSubmissionsIf(Predicate<Submission> condition) {
