@@ -73,18 +73,12 @@ class SubmissionTest extends ScriptedTestBase {
 
   @Test
   void groupsDoNotSplitTheRequestOfThePaymentsAroundThem() {
-    for (var voter : getHome().getVoters()) {
-      voter.markBanksMigrated();
-      voter.markBanksStartedMigrated();
-    }
-    BankClient bank = openActiveBank();
-    List<Group.Leg> legs = List.of(new Group.Leg(PAYER, PAYEE, 1, "EUR", new byte[0]));
-    Group group = new Group(Long.MAX_VALUE, legs, List.of());
+    BankClient bank = openMigratedBank(openConnection(createBuilder()));
     List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
 
     for (int index = 0; index < 3; index++) {
       outcomes.add(bank.submit(createTransfer(1)));
-      outcomes.add(bank.submit(Transfer.createGroup(new UUID(7, index), group)));
+      outcomes.add(bank.submit(createGroup(index)));
     }
     scheduler.advance(Duration.ofMillis(10));
 
@@ -94,6 +88,25 @@ class SubmissionTest extends ScriptedTestBase {
         .extracting(request -> request.getTransfer(0).id())
         .containsExactly(new UUID(7, 0), new UUID(7, 1), new UUID(7, 2));
     outcomes.forEach(outcome -> assertSaved(outcome, ONE_COMMIT));
+  }
+
+  @Test
+  void smallestWindowAdmitsGroupsUpToItsWeight() {
+    RegionConnection connection = openConnection(createBuilder());
+    BankClient bank = openMigratedBank(connection);
+    scheduler.advance(Duration.ofSeconds(1));
+    // One slow receipt shrinks the window to 256 requests.
+    getHome().getVoters().forEach(voter -> voter.delayReceipts(Duration.ofMillis(1500)));
+    assertSaved(bank.submit(createTransfer(1)), Duration.ofSeconds(3));
+    scheduler.advance(Duration.ofMillis(400));
+    long initialCount = connection.getStatistics().transferCount();
+
+    for (int index = 0; index < 2_500; index++) {
+      assertThat(bank.submit(createGroup(index)).isDone()).isFalse();
+    }
+    scheduler.advance(Duration.ofMillis(50));
+
+    assertThat(connection.getStatistics().transferCount() - initialCount).isEqualTo(2_048);
   }
 
   @Test
@@ -377,5 +390,18 @@ class SubmissionTest extends ScriptedTestBase {
     }
 
     assertSaved(bank.submit(createTransfer(1)), Duration.ofSeconds(1));
+  }
+
+  private BankClient openMigratedBank(RegionConnection connection) {
+    for (var voter : getHome().getVoters()) {
+      voter.markBanksMigrated();
+      voter.markBanksStartedMigrated();
+    }
+    return openActiveBank(connection);
+  }
+
+  private static Transfer createGroup(int index) {
+    List<Group.Leg> legs = List.of(new Group.Leg(PAYER, PAYEE, 1, "EUR", new byte[0]));
+    return Transfer.createGroup(new UUID(7, index), new Group(Long.MAX_VALUE, legs, List.of()));
   }
 }

@@ -16,6 +16,7 @@ import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.RequestHeader;
+import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -196,12 +197,19 @@ public final class BankQueue {
     return taken;
   }
 
-  void recordRequest(int transferCount, long nowNanos) {
-    exemptionStartNanos = nowNanos + RequestWindow.computeExemptionDelayNanos(transferCount);
+  void recordRequest(List<Transfer> transfers, long nowNanos) {
+    if (sharesRequest(transfers.get(0).getKind())) {
+      exemptionStartNanos = nowNanos + RequestWindow.computeExemptionDelayNanos(transfers.size());
+    }
   }
 
+  /** A wait would not make the request of a group or a return larger, so it saves no signature. */
   boolean isExemptFromWindow(long nowNanos) {
-    return nowNanos >= exemptionStartNanos;
+    return nowNanos >= exemptionStartNanos || isNextRequestUnshared();
+  }
+
+  boolean isNextRequestUnshared() {
+    return !submissions.isEmpty() && !sharesRequest(submissions.element().getTransfer().getKind());
   }
 
   /** Starts the linger time, and returns true, unless it is running. */

@@ -180,7 +180,7 @@ public final class RequestTracker {
         Request.create(
             header, transfers, message -> principal.sign(signing, Domain.REQUEST, message));
     statistics.countRequest(transfers.size());
-    bank.recordRequest(transfers.size(), scheduler.getMonotonicNanos());
+    bank.recordRequest(transfers, scheduler.getMonotonicNanos());
     SentRequest pending =
         new SentRequest(
             scheduler, statistics, follower, finishListener, session, request, submissions);

@@ -250,8 +250,11 @@ public final class Submitter {
   }
 
   private void sendOutOfTurn(BankQueue bank) {
-    if (tracker.hasCapacityFor(bank) && readyBanks.remove(bank)) {
+    while (tracker.hasCapacityFor(bank) && readyBanks.remove(bank)) {
       sendNextRequest(bank);
+      if (!bank.isNextRequestUnshared()) {
+        return;
+      }
     }
   }
 
