@@ -127,6 +127,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The disk's bandwidth, and what limits capacity after it](disk-bandwidth.md)
 - [Bytes per transfer on the disk, and the default heap](disk-bytes.md)
 - [Many reservations that expire at once](mass-expiry.md)
+- [Reservations and groups at peak](settlement-load.md)
 - [Back-pressure](back-pressure.md)
 - [Separate machines](separate-machines.md)
 - [The peak of 0.4.0 on separate machines](reference-runs-0.4.0.md)
