@@ -109,6 +109,25 @@ All regions stalled for 4 s when two voters restarted, and changed the coordinat
 The run of `8b291481` was on another host and did better, and no run alternated with it. So the shorter linger's 1.2 transfers per signature may have cost more than it saved on this machine.
 The set-up took 95 s instead of 133, and a replica's background thread fell from 0.7% of a core to 0.2% at most.
 
+## Alternating runs
+
+This is the control for the run of `04a6106c`, which the docs gave until then: a p50 of 805 to 985 ms and a p99 of 4.6 to 5.4 s, at 0.17 core per replica.
+`bin/kestrel bench workloads/many-regions.toml --report-only` ran with default settings on a 32-core machine with one disk. The host was contended in the first pair, and quiet afterwards.
+The rows are in the order of the runs. Each latency is the worst of the 24 healthy regions, which refused nothing. No run had a violation or an unknown outcome.
+
+| build | p50, ms | p99, ms | median second's p99, ms | replicas' CPU time, s | transfers per signature | region 12: refused | its longest stall, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `6552f49b` | 891 | 1,847 | 1,081 | 5,567 | 1.43 | 1,397 | 14.7 |
+| `e5c87056` | 799 | 2,278 | 1,023 | 4,956 | 1.16 | 1,976 | 21.4 |
+| `6552f49b` | 780 | 1,251 | 960 | 4,703 | 1.41 | 1,367 | 14.9 |
+| `e5c87056` | 739 | 2,024 | 956 | 4,643 | 1.16 | 1,729 | 17.9 |
+| `6552f49b` | 826 | 2,070 | 1,003 | 4,705 | 1.42 | 1,485 | 16.2 |
+| `e5c87056` | 680 | 2,092 | 839 | 4,757 | 1.15 | 1,443 | 15.7 |
+
+The p99 of 5 s did not recur. **The newer build had a lower p50 in every pair, and a higher p99 in every pair.** The CPU time shows no certain change.
+Two of region 12's four voters are down from 35 to 45 s. In the newer build, Frankfurt's worst second was at 40, 47 and 41 s, with a p99 of 1.9 to 2.0 s. The older build had at most 1.0 s from 35 to 50 s.
+Region 12 also resumed later in two of the three pairs. Neither difference was traced.
+
 ## Shared verification of certificates
 
 It is not needed with a core per replica. This is arithmetic for 25 × 40, at 11 rounds and 40,000 transfers a second, and 40 to 60 µs a signature:
