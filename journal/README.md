@@ -138,6 +138,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [142 replicas on one machine](many-processes.md)
 - [Long histories and long runs](long-histories.md)
 - [Two billion entries](two-billion-entries.md)
+- [Checks before release 0.4.0](release-checks.md)
 - [The runs behind the sizing guide](sizing-runs.md)
 - [JVM options](jvm-options.md)
 - [The cost of cold code](cold-code.md)
