@@ -84,7 +84,6 @@
         <exclude>org.apache.commons:*</exclude>
         <exclude>commons-*:*</exclude>
         <exclude>org.eclipse.jetty:*</exclude>
-        <exclude>org.slf4j:*</exclude>
       </excludes>
     </dependencySet>
     <dependencySet>
@@ -92,7 +91,6 @@
       <outputDirectory>lib/gateway</outputDirectory>
       <includes>
         <include>org.eclipse.jetty:*</include>
-        <include>org.slf4j:*</include>
       </includes>
     </dependencySet>
     <dependencySet>

@@ -39,7 +39,7 @@ record DirectoryObjectStore(Path directory) implements ObjectStore {
       return Files.size(resolveFile(name));
     } catch (NoSuchFileException _) {
       return ABSENT;
-    } catch (IOException exception) {
+    } catch (IOException | UnsupportedOperationException exception) {
       throw createFailure(exception);
     }
   }
@@ -50,7 +50,7 @@ record DirectoryObjectStore(Path directory) implements ObjectStore {
       return Channels.newInputStream(channel.position(offset)).readNBytes(length);
     } catch (NoSuchFileException _) {
       return null;
-    } catch (IOException exception) {
+    } catch (IOException | UnsupportedOperationException exception) {
       throw createFailure(exception);
     }
   }
@@ -74,7 +74,7 @@ record DirectoryObjectStore(Path directory) implements ObjectStore {
       }
     } catch (FileAlreadyExistsException _) {
       // An earlier attempt created it.
-    } catch (IOException exception) {
+    } catch (IOException | UnsupportedOperationException exception) {
       throw createFailure(exception);
     }
     return "";
@@ -99,7 +99,7 @@ record DirectoryObjectStore(Path directory) implements ObjectStore {
         throw new VerificationException(
             "file=" + name + " has other permissions, expected r--r-----");
       }
-    } catch (IOException exception) {
+    } catch (IOException | UnsupportedOperationException exception) {
       throw createFailure(exception);
     }
   }
@@ -120,7 +120,7 @@ record DirectoryObjectStore(Path directory) implements ObjectStore {
     return file;
   }
 
-  private ArchiveUnavailableException createFailure(IOException cause) {
+  private ArchiveUnavailableException createFailure(Exception cause) {
     return new ArchiveUnavailableException("directory=" + directory + " failed: " + cause, cause);
   }
 }

@@ -49,7 +49,7 @@ public final class ObjectStores {
   public ObjectStore openStore(ArchiveLocation location) {
     try {
       return stores.computeIfAbsent(location, this::createStore);
-    } catch (RuntimeException exception) {
+    } catch (RuntimeException | LinkageError exception) {
       // Every replica of the region opens this location, so it must stop none.
       throw new ArchiveUnavailableException(
           "cannot open location=" + location + ": " + exception, exception);

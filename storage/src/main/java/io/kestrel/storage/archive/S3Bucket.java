@@ -82,8 +82,8 @@ final class S3Bucket {
   <T> Optional<T> sendRequest(Function<S3Client, T> request, int... expectedStatusCodes) {
     try {
       return Optional.of(request.apply(client));
-    } catch (RuntimeException exception) {
-      // Any exception is caught, since a malformed response must not stop the replica.
+    } catch (RuntimeException | LinkageError exception) {
+      // Neither a malformed response nor a class that the SDK lacks may stop the replica.
       if (exception instanceof S3Exception failure
           && !(failure instanceof NoSuchBucketException)
           && IntStream.of(expectedStatusCodes).anyMatch(code -> code == failure.statusCode())) {
@@ -93,7 +93,7 @@ final class S3Bucket {
     }
   }
 
-  private ArchiveUnavailableException createFailure(RuntimeException cause) {
+  private ArchiveUnavailableException createFailure(Throwable cause) {
     return new ArchiveUnavailableException(
         "bucket=%s at %s failed: %s"
             .formatted(bucket.name(), bucket.endpoint(), cause.getMessage()),
