@@ -104,7 +104,9 @@ public final class HistoryIndexer implements IndexCoverage {
 
   @Override
   public boolean isOwnClusterComplete() {
-    return !isInvalid && skippedIds.positions().containsAll(store.getGaps());
+    return !isInvalid
+        && !ledger.lacksRecoveredPrefix()
+        && skippedIds.positions().containsAll(store.getGaps());
   }
 
   @Override
@@ -266,7 +268,8 @@ public final class HistoryIndexer implements IndexCoverage {
 
   /** Keeps the IDs of the own batches that a snapshot of {@code ledgerSize} is about to skip. */
   public void retainSkippedIds(CutExecutor executor, ExecutionPoint point, long ledgerSize) {
-    if (holdsOwnBatches(point)) {
+    // No batch of this network has the IDs of a recovered prefix.
+    if (holdsOwnBatches(point) && !ledger.lacksRecoveredPrefix()) {
       long executedHeight = executor.getExecutedHeight(chains.getOwnClusterId());
       skippedIds =
           skippedIds.addRange(

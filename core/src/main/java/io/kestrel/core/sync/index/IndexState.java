@@ -40,11 +40,19 @@ public record IndexState(long ledgerSize, RangeSet unverifiedPositions, SkippedI
       return createVerified(0);
     }
     reader.expectVersion("ID index state", VERSION);
-    return new IndexState(reader.readLong(), RangeSet.decode(reader), SkippedIds.decode(reader));
+    long ledgerSize = reader.readLong();
+    RangeSet unverifiedPositions = RangeSet.decode(reader);
+    var _ = SkippedIds.decode(reader);
+    return new IndexState(
+        ledgerSize,
+        unverifiedPositions,
+        reader.getRemaining() == 0 ? SkippedIds.NONE : SkippedIds.decode(reader));
   }
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeByte(VERSION).writeLong(ledgerSize).write(unverifiedPositions).write(skippedIds);
+    writer.writeByte(VERSION).writeLong(ledgerSize).write(unverifiedPositions);
+    // Releases up to 0.4.0 read and write the first field, and their skipped IDs can be wrong.
+    writer.write(SkippedIds.NONE).write(skippedIds);
   }
 }
