@@ -105,8 +105,15 @@ final class AccountTable {
 
   /** Returns whether both accounts' totals of reservations fit 64 bits with {@code amount}. */
   boolean canHold(int payerRow, int payeeRow, long amount) {
-    return Math.max(getHeldAmount(payerRow), getHold(payeeRow, INCOMING_AMOUNT))
-        <= Long.MAX_VALUE - amount;
+    return getHeldAmount(payerRow) <= Long.MAX_VALUE - amount && canAddIncoming(payeeRow, amount);
+  }
+
+  /**
+   * Returns whether the account's incoming reservations and pending credit copies fit 64 bits with
+   * {@code amount}. A negative balance lets {@link #canCredit} hold although they do not.
+   */
+  boolean canAddIncoming(int row, long amount) {
+    return getHold(row, INCOMING_AMOUNT) <= Long.MAX_VALUE - amount;
   }
 
   /** Each debit has an equal credit, so each currency's balances sum to zero. */

@@ -79,6 +79,6 @@ final class ActionExecutor {
     }
     return transfer.amount() > action.getReturnableAmount()
         ? ResultCode.RETURN_EXCEEDS_ORIGINAL
-        : transferRules.admitAmount(request, payerRow, payeeRow, transfer.amount());
+        : transferRules.admitAmount(request, payerRow, payeeRow, transfer.amount(), /* isCreditDeferred= */ false);
   }
 }

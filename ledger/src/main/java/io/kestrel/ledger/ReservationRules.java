@@ -52,7 +52,7 @@ final class ReservationRules {
         && !accounts.canHold(payerRow, payeeRow, transfer.amount())) {
       return ResultCode.BALANCE_OVERFLOW;
     }
-    result = transferRules.admitAmount(request, payerRow, payeeRow, transfer.amount());
+    result = transferRules.admitAmount(request, payerRow, payeeRow, transfer.amount(), /* isCreditDeferred= */ true);
     if (result != ResultCode.OK) {
       return result;
     }

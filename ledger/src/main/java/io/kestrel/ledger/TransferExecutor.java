@@ -270,8 +270,13 @@ final class TransferExecutor {
               amount,
               TransferLayout.getCurrencyCode(buffer, offset));
     }
+    boolean needsCreditCopy =
+        result == ResultCode.OK
+            && !request.isLegacy()
+            && (signature != null || !TransferLayout.isPlain(buffer, offset))
+            && !banks.getBank(accounts.getBankRow(payeeRow)).isMigrated();
     if (result == ResultCode.OK) {
-      result = transferRules.admitAmount(request, payerRow, payeeRow, amount);
+      result = transferRules.admitAmount(request, payerRow, payeeRow, amount, needsCreditCopy);
     }
     if (result != ResultCode.OK && request.isLegacy()) {
       result = convertToLegacy(result);
@@ -280,10 +285,7 @@ final class TransferExecutor {
     writer.writeRaw(entryPrefix.getBuffer(), 0, entryPrefix.getSize());
     writer.writeRaw(buffer, offset, TransferLayout.getSize(buffer, offset));
     result.encode(writer);
-    if (result == ResultCode.OK
-        && !request.isLegacy()
-        && (signature != null || !TransferLayout.isPlain(buffer, offset))
-        && !banks.getBank(accounts.getBankRow(payeeRow)).isMigrated()) {
+    if (result == ResultCode.OK && needsCreditCopy) {
       creditCopies
           .debitPayer(
               request, TransferLayout.readTransfer(buffer, offset), payerRow, payeeRow, position)

@@ -85,8 +85,11 @@ final class TransferRules {
   /**
    * Checks the submitter's limits and both balances. If they allow {@code amount}, it adds that to
    * the daily total, and the caller must move or hold it.
+   *
+   * @param isCreditDeferred whether the payee is credited by a later entry
    */
-  ResultCode admitAmount(RequestContext request, int payerRow, int payeeRow, long amount) {
+  ResultCode admitAmount(
+      RequestContext request, int payerRow, int payeeRow, long amount, boolean isCreditDeferred) {
     int limitRow = limits.findRow(request.bankId(), accounts.getCurrencyCode(payerRow));
     if (limitRow != RowTable.NO_ROW) {
       if (request.rules().correctsLimitDays()) {
@@ -102,7 +105,8 @@ final class TransferRules {
     if (!accounts.canDebit(payerRow, amount)) {
       return ResultCode.INSUFFICIENT_FUNDS;
     }
-    if (!accounts.canCredit(payeeRow, amount)) {
+    if (!accounts.canCredit(payeeRow, amount)
+        || (isCreditDeferred && !accounts.canAddIncoming(payeeRow, amount))) {
       return ResultCode.BALANCE_OVERFLOW;
     }
     if (limitRow != RowTable.NO_ROW) {

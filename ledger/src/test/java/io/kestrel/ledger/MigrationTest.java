@@ -107,6 +107,25 @@ class MigrationTest {
   }
 
   @Test
+  void paymentFailsIfThePayeesPendingCreditsWouldOverflow() {
+    banks.runCommand(new RegistryOperation.SetCreditLimit(0, Long.MAX_VALUE));
+    assertThat(banks.runTransfer(1, banks.createPayment(10, 0, 1))).isEqualTo(ResultCode.OK);
+
+    List<TransferEntry> entries =
+        banks.executeTransfers(
+            0,
+            banks.createPayment(0, 10, Long.MAX_VALUE).withAlternateId(banks.createId()),
+            banks.createPayment(0, 10, 1).withAlternateId(banks.createId()),
+            banks.createPayment(0, 10, 1));
+
+    assertThat(entries)
+        .map(TransferEntry::result)
+        .as("the plain payment needs no credit copy, and the last entry is the first one's copy")
+        .containsExactly(ResultCode.OK, ResultCode.BALANCE_OVERFLOW, ResultCode.OK, ResultCode.OK);
+    assertThat(driver.getAccount(10).balance()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
   void feedOfABankThatHasNotMigratedKeepsItsFormat() {
     banks.runCommand(new RegistryOperation.SetAccountState(11, AccountState.FROZEN));
     long firstPosition = banks.ledger.getSize();
