@@ -79,6 +79,7 @@ final class ActionExecutor {
     }
     return transfer.amount() > action.getReturnableAmount()
         ? ResultCode.RETURN_EXCEEDS_ORIGINAL
-        : transferRules.admitAmount(request, payerRow, payeeRow, transfer.amount(), /* isCreditDeferred= */ false);
+        : transferRules.admitAmount(
+            request, payerRow, payeeRow, transfer.amount(), /* isCreditDeferred= */ false);
   }
 }

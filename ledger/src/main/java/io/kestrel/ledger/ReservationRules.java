@@ -52,7 +52,9 @@ final class ReservationRules {
         && !accounts.canHold(payerRow, payeeRow, transfer.amount())) {
       return ResultCode.BALANCE_OVERFLOW;
     }
-    result = transferRules.admitAmount(request, payerRow, payeeRow, transfer.amount(), /* isCreditDeferred= */ true);
+    result =
+        transferRules.admitAmount(
+            request, payerRow, payeeRow, transfer.amount(), /* isCreditDeferred= */ true);
     if (result != ResultCode.OK) {
       return result;
     }

@@ -94,7 +94,8 @@ class ExtremeAmountTest {
   }
 
   private Transfer drawReservation(int bankId) {
-    long durationMillis = drawValue(List.of(5L, 50L, Long.MAX_VALUE - banks.driver.timestampMillis));
+    long durationMillis =
+        drawValue(List.of(5L, 50L, Long.MAX_VALUE - banks.driver.timestampMillis));
     return banks.createReservation(
         drawAccount(bankId), drawValue(ACCOUNTS), drawValue(AMOUNTS), durationMillis);
   }

@@ -46,10 +46,10 @@ public final class DirectoryStorage implements AutoCloseable {
     snapshots.sync();
     log =
         new FileLog(
-            root, root.openSubdirectory(LOG_DIRECTORY), settings.logFileBytes(), threads, random);
+            root, openReloaded(root, LOG_DIRECTORY), settings.logFileBytes(), threads, random);
     entries =
         new SegmentStore(
-            root.openSubdirectory(ENTRIES_DIRECTORY),
+            openReloaded(root, ENTRIES_DIRECTORY),
             settings.layout(),
             settings.recentEntryBytes(),
             threads);
@@ -61,8 +61,8 @@ public final class DirectoryStorage implements AutoCloseable {
             entries,
             threads,
             random.nextLong());
-    balanceIndex = new FileBalanceIndex(root.openSubdirectory(BALANCE_INDEX_DIRECTORY), entries);
-    proofs = new FileProofStore(root.openSubdirectory(PROOFS_DIRECTORY));
+    balanceIndex = new FileBalanceIndex(openReloaded(root, BALANCE_INDEX_DIRECTORY), entries);
+    proofs = new FileProofStore(openReloaded(root, PROOFS_DIRECTORY));
     storage =
         new ReplicaStorage(
             log,
@@ -71,8 +71,8 @@ public final class DirectoryStorage implements AutoCloseable {
             balanceIndex,
             new FileSnapshotStore(snapshots),
             proofs,
-            new FileEpochKeyStore(root.openSubdirectory(EPOCH_KEYS_DIRECTORY), scheme),
-            new FileEvidenceStore(root.openSubdirectory("evidence")),
+            new FileEpochKeyStore(openReloaded(root, EPOCH_KEYS_DIRECTORY), scheme),
+            new FileEvidenceStore(openReloaded(root, "evidence")),
             new ObjectArchives(objectStores, root, settings.layout()));
   }
 
@@ -89,5 +89,17 @@ public final class DirectoryStorage implements AutoCloseable {
         entries) {
       log.close();
     }
+  }
+
+  /**
+   * Opens the directory of a store that changes files in place. Other files, such as snapshots, ID
+   * runs and sealed segments, get their names only after a successful sync.
+   */
+  private static Directory openReloaded(Directory root, String name) {
+    Directory directory = root.openSubdirectory(name);
+    directory.listFiles("").stream()
+        .filter(fileName -> !SegmentStore.isImmutableFile(fileName))
+        .forEach(directory::reloadFromDisk);
+    return directory;
   }
 }

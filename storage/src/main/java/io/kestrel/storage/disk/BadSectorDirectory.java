@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A directory in whose files a sector that fails two reads has zeros. These fail their frame's
- * checksum, so each store repairs a bad sector like any other damage.
+ * checksum, so each store repairs a bad sector like any other damage. A write to a part of such a
+ * sector stores those zeros in the rest of it.
  */
 public record BadSectorDirectory(Directory delegate) implements Directory {
   @Override
@@ -47,5 +48,10 @@ public record BadSectorDirectory(Directory delegate) implements Directory {
   @Override
   public void evictFromCache(String name) {
     delegate.evictFromCache(name);
+  }
+
+  @Override
+  public void reloadFromDisk(String name) {
+    delegate.reloadFromDisk(name);
   }
 }

@@ -5,6 +5,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.ClosedChannelException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** An open file of a {@link BadSectorDirectory}. */
 final class BadSectorFile implements DiskFile {
@@ -48,12 +49,13 @@ final class BadSectorFile implements DiskFile {
 
   @Override
   public void write(long fileOffset, byte[] buffer, int length) {
-    delegate.write(fileOffset, buffer, length);
+    changeRange(fileOffset, fileOffset + length, () -> delegate.write(fileOffset, buffer, length));
   }
 
   @Override
   public void writeUncached(long fileOffset, byte[] buffer, int length) {
-    delegate.writeUncached(fileOffset, buffer, length);
+    changeRange(
+        fileOffset, fileOffset + length, () -> delegate.writeUncached(fileOffset, buffer, length));
   }
 
   @Override
@@ -67,7 +69,7 @@ final class BadSectorFile implements DiskFile {
 
   @Override
   public void truncate(long size) {
-    delegate.truncate(size);
+    changeRange(size, size, () -> delegate.truncate(size));
   }
 
   @Override
@@ -85,6 +87,50 @@ final class BadSectorFile implements DiskFile {
     delegate.close();
   }
 
+  /**
+   * The kernel reads a sector before it changes a part of it. So if {@code change} fails, and
+   * starts or ends inside an unreadable sector, it is repeated after that sector is replaced.
+   */
+  private void changeRange(long fileOffset, long endOffset, Runnable change) {
+    try {
+      change.run();
+    } catch (UncheckedIOException exception) {
+      boolean isStartReplaced = replaceUnreadableSector(Math.min(fileOffset, getSize()));
+      boolean isEndReplaced = replaceUnreadableSector(endOffset);
+      if (!isStartReplaced && !isEndReplaced) {
+        throw exception;
+      }
+      change.run();
+    }
+  }
+
+  /**
+   * Writes the zeros that a read returns for the sector around {@code fileOffset}, if it is bad.
+   */
+  private boolean replaceUnreadableSector(long fileOffset) {
+    long sectorOffset = fileOffset - fileOffset % SECTOR_BYTES;
+    if (sectorOffset == fileOffset || readSector(sectorOffset, SECTOR_BYTES) != null) {
+      return false;
+    }
+    long size = getSize();
+    delegate.write(sectorOffset, new byte[SECTOR_BYTES], SECTOR_BYTES);
+    delegate.truncate(size);
+    return true;
+  }
+
+  /** Reads within one sector, and returns null if that fails. */
+  private byte @Nullable [] readSector(long fileOffset, int length) {
+    try {
+      return delegate.read(fileOffset, length);
+    } catch (UncheckedIOException exception) {
+      if (exception.getCause() instanceof ClosedChannelException) {
+        throw exception;
+      }
+      hasReadFailed = true;
+      return null;
+    }
+  }
+
   /** Repeats a failed read sector by sector, and returns the byte count. */
   private int readSectors(long fileOffset, byte[] buffer, int maxLength) {
     int length = Math.clamp(getSize() - fileOffset, 0, maxLength);
@@ -93,14 +139,9 @@ final class BadSectorFile implements DiskFile {
       int count =
           Math.min(
               length - offset, SECTOR_BYTES - Math.floorMod(fileOffset + offset, SECTOR_BYTES));
-      try {
-        byte[] sector = delegate.read(fileOffset + offset, count);
+      byte[] sector = readSector(fileOffset + offset, count);
+      if (sector != null) {
         System.arraycopy(sector, 0, buffer, offset, sector.length);
-      } catch (UncheckedIOException exception) {
-        if (exception.getCause() instanceof ClosedChannelException) {
-          throw exception;
-        }
-        hasReadFailed = true;
       }
       offset += count;
     }

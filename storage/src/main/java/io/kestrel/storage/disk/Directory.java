@@ -29,8 +29,19 @@ public interface Directory {
 
   void sync();
 
-  /** Advises that a synced file will rarely be read, so that its cached pages can be reused. */
+  /** Drops the cached pages of a synced file, so that the next read is from the disk. */
   default void evictFromCache(String name) {}
+
+  /**
+   * Makes a file that an earlier process wrote read as it is on the disk. After a failed sync,
+   * Linux keeps the unwritten pages readable, and a later sync succeeds without writing them.
+   */
+  default void reloadFromDisk(String name) {
+    try (DiskFile file = openForWriting(name)) {
+      file.sync();
+    }
+    evictFromCache(name);
+  }
 
   /** Returns a file's content, or null if it is absent. */
   default byte @Nullable [] readFile(String name) {

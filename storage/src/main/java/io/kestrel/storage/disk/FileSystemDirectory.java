@@ -93,6 +93,14 @@ public record FileSystemDirectory(Path path) implements Directory {
     PageCache.evictFile(path.resolve(name));
   }
 
+  /** Skips a subdirectory, such as the {@code lost+found} of a mount point. */
+  @Override
+  public void reloadFromDisk(String name) {
+    if (Files.isRegularFile(path.resolve(name))) {
+      Directory.super.reloadFromDisk(name);
+    }
+  }
+
   private static @Nullable DiskFile openIfPresent(Path file) throws IOException {
     try {
       return new ChannelFile(file, FileChannel.open(file, READ));

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentFiles implements AutoCloseable {
   static final String DAMAGED_SUFFIX = ".damaged";
-  private static final String DETACHED_SUFFIX = ".detached";
+  static final String DETACHED_SUFFIX = ".detached";
   private static final int LOCK_COUNT = 64;
   private static final int MAX_READ_BYTES = 256 << 10;
 

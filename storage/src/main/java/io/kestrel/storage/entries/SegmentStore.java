@@ -79,6 +79,13 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     writeThresholdBytes = recentBytes / 16;
   }
 
+  /** Returns whether the store never writes to the file {@code name} again. */
+  public static boolean isImmutableFile(String name) {
+    return name.endsWith(SegmentFile.SEALED_SUFFIX)
+        || name.endsWith(SegmentFiles.DAMAGED_SUFFIX)
+        || name.endsWith(SegmentFiles.DETACHED_SUFFIX);
+  }
+
   /** Stored entries above the new size stay on disk, hidden until they are appended again. */
   @Override
   public void reset(MerkleFrontier frontier) {

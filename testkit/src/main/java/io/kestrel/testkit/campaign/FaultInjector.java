@@ -212,7 +212,11 @@ final class FaultInjector {
   }
 
   private void fillDisk(SimulatedReplica replica) {
-    replica.setDiskFull(true);
+    if (random.nextBoolean()) {
+      replica.setDiskFull(true);
+    } else {
+      replica.fillDiskPool();
+    }
     timeline.addFault(
         FaultKind.FULL_DISK,
         replica.getName(),

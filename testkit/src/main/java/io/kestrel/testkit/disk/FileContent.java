@@ -9,6 +9,8 @@ import java.util.random.RandomGenerator;
 
 /** The bytes of one simulated file: what a read sees, and what is certain to be on the disk. */
 final class FileContent {
+  private static final int SECTOR_BYTES = 4 << 10;
+
   /** A write, or with no bytes a truncation to {@code offset}. */
   private record Change(int offset, byte[] bytes) {}
 
@@ -41,7 +43,10 @@ final class FileContent {
   private final Image durable = new Image();
   private final List<Change> unsyncedChanges = new ArrayList<>();
 
-  /** A read of this offset fails until it is overwritten or truncated; -1 for none. */
+  /** Whether {@link #visible} has bytes of a failed sync, which the disk lacks. */
+  private boolean hasFailedWrites;
+
+  /** The start of a sector that fails until it is overwritten in full or dropped; -1 for none. */
   private int unreadableOffset = -1;
 
   int getSize() {
@@ -49,9 +54,7 @@ final class FileContent {
   }
 
   byte[] read(long offset, int length) {
-    if (offset <= unreadableOffset && unreadableOffset < offset + length) {
-      throw new UncheckedIOException(new IOException("Input/output error (simulated)"));
-    }
+    requireReadable(offset, Math.min(offset + length, visible.size));
     return Arrays.copyOfRange(
         visible.bytes,
         (int) Math.min(offset, visible.size),
@@ -73,8 +76,39 @@ final class FileContent {
     unsyncedChanges.clear();
   }
 
+  boolean hasUnsyncedChanges() {
+    return !unsyncedChanges.isEmpty();
+  }
+
+  /**
+   * Fails the writeback as Linux does: the size changes, and the written bytes stay readable, but
+   * no later sync writes them.
+   */
+  void failSync() {
+    for (Change change : unsyncedChanges) {
+      int end = change.offset() + change.bytes().length;
+      if (change.bytes().length == 0) {
+        durable.applyChange(change);
+      } else if (end > durable.size) {
+        durable.applyChange(new Change(end - 1, new byte[1]));
+      }
+      hasFailedWrites = true;
+    }
+    unsyncedChanges.clear();
+  }
+
+  /** Drops the cached bytes, except for those that the next sync writes. */
+  void evictFromCache() {
+    if (hasFailedWrites) {
+      hasFailedWrites = false;
+      visible.assignFrom(durable);
+      unsyncedChanges.forEach(visible::applyChange);
+    }
+  }
+
   /** Keeps, drops or tears each unsynced change independently, as a reordering disk may. */
   void losePower(RandomGenerator random) {
+    evictFromCache();
     if (unsyncedChanges.isEmpty()) {
       return;
     }
@@ -97,7 +131,7 @@ final class FileContent {
   }
 
   void makeUnreadable(int offset) {
-    unreadableOffset = offset;
+    unreadableOffset = offset - offset % SECTOR_BYTES;
   }
 
   void flipBit(int offset, int bitIndex) {
@@ -119,10 +153,19 @@ final class FileContent {
   private void addChange(Change change) {
     int length = change.bytes().length;
     if (change.offset() <= unreadableOffset
-        && (length == 0 || unreadableOffset < change.offset() + length)) {
+        && (length == 0 || unreadableOffset + SECTOR_BYTES <= change.offset() + length)) {
       unreadableOffset = -1;
     }
+    // The kernel reads a sector before it changes a part of it.
+    requireReadable(change.offset(), change.offset() + Math.max(length, 1));
     visible.applyChange(change);
     unsyncedChanges.add(change);
+  }
+
+  private void requireReadable(long offset, long end) {
+    if (unreadableOffset >= 0
+        && Math.max(offset, unreadableOffset) < Math.min(end, unreadableOffset + SECTOR_BYTES)) {
+      throw new UncheckedIOException(new IOException("Input/output error (simulated)"));
+    }
   }
 }

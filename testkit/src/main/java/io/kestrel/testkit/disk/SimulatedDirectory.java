@@ -79,6 +79,14 @@ final class SimulatedDirectory implements Directory {
     persistChanges(unsyncedChanges.size());
   }
 
+  @Override
+  public void evictFromCache(String name) {
+    FileContent content = visibleFiles.get(name);
+    if (content != null) {
+      content.evictFromCache();
+    }
+  }
+
   NavigableMap<String, FileContent> getFiles() {
     return Collections.unmodifiableNavigableMap(visibleFiles);
   }

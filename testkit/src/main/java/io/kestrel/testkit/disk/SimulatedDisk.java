@@ -24,6 +24,7 @@ public final class SimulatedDisk {
   private final NavigableMap<String, SimulatedDirectory> directoriesByPath = new TreeMap<>();
   private final Set<String> corruptedPaths = new HashSet<>();
   private boolean isFull;
+  private boolean isPoolFull;
   private long remainingChangeCount = Long.MAX_VALUE;
 
   public Directory getRoot() {
@@ -39,6 +40,11 @@ public final class SimulatedDisk {
   /** While the disk is full, creating or extending a file fails. */
   public void setFull(boolean isFull) {
     this.isFull = isFull;
+  }
+
+  /** While the thin pool under the disk is full, writes succeed, and the sync of each fails. */
+  public void setPoolFull(boolean isPoolFull) {
+    this.isPoolFull = isPoolFull;
   }
 
   /** Fails every write, sync, rename and deletion after the next {@code changeCount}. */
@@ -67,7 +73,7 @@ public final class SimulatedDisk {
     getContent(path).flipBit(offset, bitIndex);
   }
 
-  /** Fails every read that includes {@code offset}, as a bad sector does. */
+  /** Fails every read and every partial write of the sector that includes {@code offset}. */
   public void makeUnreadable(String path, int offset) {
     corruptedPaths.add(path);
     getContent(path).makeUnreadable(offset);
@@ -83,14 +89,23 @@ public final class SimulatedDisk {
     return corruptedPaths.stream().filter(path -> path.startsWith(directoryPath + "/")).count();
   }
 
-  /** Flips one bit of a random file, and returns its path; null if no file has content. */
+  /**
+   * Flips one bit of a random file or makes its sector unreadable, and returns the path; null if no
+   * file has content.
+   */
   public @Nullable String corruptRandomByte(RandomGenerator random) {
     List<String> paths = listPaths().stream().filter(path -> getFileSize(path) > 0).toList();
     if (paths.isEmpty()) {
       return null;
     }
     String path = paths.get(random.nextInt(paths.size()));
-    flipBit(path, random.nextInt(getFileSize(path)), random.nextInt(Byte.SIZE));
+    int offset = random.nextInt(getFileSize(path));
+    int bitIndex = random.nextInt(2 * Byte.SIZE);
+    if (bitIndex < Byte.SIZE) {
+      flipBit(path, offset, bitIndex);
+    } else {
+      makeUnreadable(path, offset);
+    }
     return path;
   }
 
@@ -123,6 +138,12 @@ public final class SimulatedDisk {
 
   void requireFreeSpace() {
     if (isFull) {
+      throw new UncheckedIOException(new IOException(FULL_DISK_MESSAGE));
+    }
+  }
+
+  void requireFreePoolSpace() {
+    if (isPoolFull) {
       throw new UncheckedIOException(new IOException(FULL_DISK_MESSAGE));
     }
   }

@@ -1,6 +1,7 @@
 package io.kestrel.testkit.disk;
 
 import io.kestrel.storage.disk.DiskFile;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 
 /** An open file of a {@link SimulatedDisk}. */
@@ -41,7 +42,15 @@ final class SimulatedFile implements DiskFile {
 
   @Override
   public void sync() {
-    disk.beginChange();
+    try {
+      disk.beginChange();
+      if (getContent().hasUnsyncedChanges()) {
+        disk.requireFreePoolSpace();
+      }
+    } catch (UncheckedIOException exception) {
+      getContent().failSync();
+      throw exception;
+    }
     getContent().sync();
   }
 

@@ -165,6 +165,13 @@ public final class SimulatedReplica {
   public void setDiskFull(boolean full) {
     diskFull = full;
     disk.setFull(full);
+    disk.setPoolFull(false);
+  }
+
+  /** Fails each sync that has bytes to write, until {@link #setDiskFull} is called. */
+  public void fillDiskPool() {
+    diskFull = true;
+    disk.setPoolFull(true);
   }
 
   /** Makes each disk operation take {@code factor} times as long as usual. */

@@ -143,6 +143,30 @@ class EntryStoreTest {
   }
 
   @Test
+  void entriesOfAFailedSyncAreWrittenAgainAfterARestart() {
+    StorageHarness harness = new StorageHarness(1);
+    EntryStore store = writeEntries(harness, 10);
+    harness.disk.setPoolFull(true);
+    assertThatThrownBy(
+            () -> {
+              appendEntries(harness, store, 40);
+              store.flush(() -> {});
+              harness.runAllTasks();
+            })
+        .hasMessageContaining("No space left");
+    harness.disk.setPoolFull(false);
+
+    EntryStore restarted = harness.openStorage().entries();
+    restarted.reset(FRONTIERS.get(10));
+    appendEntries(harness, restarted, 100);
+    restarted.flush(() -> {});
+    harness.runAllTasks();
+    harness.disk.losePower(harness.random);
+
+    assertThat(scanEntries(harness.disk)).containsExactlyElementsOf(ENTRIES.subList(0, 100));
+  }
+
+  @Test
   void repairKeepsTheNodesOfAnInstalledSnapshotInTheTrustedPrefix() {
     EntryStore store = writeEntriesAfterSnapshot(150, 600).openStorage().entries();
 

@@ -1,6 +1,7 @@
 package io.kestrel.testkit.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.core.store.EpochKeyStore;
 import io.kestrel.protocol.crypto.Ed25519;
@@ -30,6 +31,16 @@ class EpochKeyStoreTest {
 
     assertThat(store.listPublicKeys()).isEqualTo(publicKeys);
     assertThat(publicKeys.stream().map(store::findPrivateKey)).isEqualTo(privateKeys);
+  }
+
+  @Test
+  void listsNoKeyWhoseSyncFailed() {
+    EpochKeyStore store = harness.openStorage().epochKeys();
+    harness.disk.setPoolFull(true);
+    assertThatThrownBy(() -> store.add(privateKeys)).hasMessageContaining("No space left");
+    harness.disk.setPoolFull(false);
+
+    assertThat(harness.openStorage().epochKeys().listPublicKeys()).isEmpty();
   }
 
   @Test

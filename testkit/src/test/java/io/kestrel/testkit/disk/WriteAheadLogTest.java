@@ -206,6 +206,21 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void replayedRecordsAreOnTheDiskAlsoAfterAFailedSync() {
+    StorageHarness harness = new StorageHarness(1);
+    WriteAheadLog log = replayLog(harness.openStorage()).log();
+    appendAndSync(harness, log, 10);
+    harness.disk.setPoolFull(true);
+    assertThatThrownBy(() -> appendAndSync(harness, log, 10)).hasMessageContaining("No space left");
+    harness.disk.setPoolFull(false);
+
+    appendAndSync(harness, checkRecovery(harness.openStorage()), 10);
+    harness.disk.losePower(harness.random);
+
+    checkRecovery(harness.openStorage());
+  }
+
+  @Test
   void recordsShareOneSync() {
     StorageHarness harness = new StorageHarness(1);
     WriteAheadLog log = replayLog(harness.openStorage()).log();

@@ -120,6 +120,7 @@ class DiskFaultTest extends MembershipScenario {
         ".snapshot",
         "proofs",
         "locations",
+        "durable-address",
         ".key"
       })
   void voterRecoversFromAnUnreadableSector(String suffix) {
