@@ -36,6 +36,9 @@ final class CsvReader {
   /** A double may have rounded a number of over 15 digits, and 2.000 may be two thousand. */
   private static final Pattern FLOATING_POINT_INTEGER = Pattern.compile("([0-9]{1,15})[.,]00?");
 
+  /** Every spelling that {@link #parseAccount} accepts. */
+  static final Pattern ACCOUNT = Pattern.compile("[0-9]+|" + FLOATING_POINT_INTEGER.pattern());
+
   /** Remembers how the text ends, which the parser does not report. */
   private static final class LastCharacterReader extends FilterReader {
     private char lastCharacter;
@@ -78,6 +81,7 @@ final class CsvReader {
     Reader text = new BufferedReader(characters);
     CsvHeader header = readHeader(text);
     CsvRowValidator validator = new CsvRowValidator(header, decimalSeparator);
+    TotalsRow totals = new TotalsRow(header, decimalSeparator, spool);
     CSVParser parser = header.format().parse(text);
     Iterator<CSVRecord> records = parser.iterator();
     CSVRecord lastRow = null;
@@ -94,7 +98,7 @@ final class CsvReader {
         spool.runCheck(line, () -> validator.validateTitle(cells));
       } else if (!isBlank(record)) {
         if (spool.runCheck(line, () -> validator.validateRow(cells))) {
-          addRow(header, cells, line, spool);
+          addRow(header, totals, cells, line, spool);
         }
         lastRow = record;
         lastLine = line;
@@ -110,12 +114,19 @@ final class CsvReader {
     return output -> new CsvResultWriter(output, header.format().getDelimiterString());
   }
 
-  private void addRow(CsvHeader header, List<String> cells, int line, InstructionSpool spool)
+  private void addRow(
+      CsvHeader header, TotalsRow totals, List<String> cells, int line, InstructionSpool spool)
       throws IOException {
-    if (TotalsRow.isTotalsRow(header, cells)) {
-      spool.runCheck(line, () -> TotalsRow.validateSum(header, cells, decimalSeparator, spool));
+    if (totals.isTotalsRow(cells)) {
+      spool.runCheck(line, () -> totals.validateSum(cells, line));
     } else {
-      spool.addInstruction(line, () -> parseRow(header, cells, line));
+      spool.addInstruction(
+          line,
+          () -> {
+            Instruction row = parseRow(header, cells, line);
+            totals.validatePayment(cells);
+            return row;
+          });
     }
   }
 

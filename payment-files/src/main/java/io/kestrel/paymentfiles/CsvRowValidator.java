@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class CsvRowValidator {
   private static final Map<Column, Pattern> PAYMENT_CELLS =
       Map.of(
-          Column.FROM, Pattern.compile("[0-9]+"),
-          Column.TO, Pattern.compile("[0-9]+"),
-          Column.AMOUNT, Pattern.compile("[^\\p{L}0-9]*[0-9]\\P{L}*"),
+          Column.FROM, CsvReader.ACCOUNT,
+          Column.TO, CsvReader.ACCOUNT,
+          Column.AMOUNT, SpreadsheetAmounts.POSSIBLE_AMOUNT,
           Column.CURRENCY, Pattern.compile("[A-Za-z]{3}"));
 
   /** The columns in which the start of a value is another valid value. */

@@ -52,6 +52,10 @@ final class SpreadsheetAmounts {
   private static final Pattern SCIENTIFIC_NOTATION =
       Pattern.compile("[0-9]([.,][0-9]{1,14})?[Ee][+-]?[0-9]{1,2}");
 
+  /** Every spelling that {@link #parseAmount} accepts, and invalid ones that have no letter. */
+  static final Pattern POSSIBLE_AMOUNT =
+      Pattern.compile("[^\\p{L}0-9]*[0-9]\\P{L}*|" + SCIENTIFIC_NOTATION.pattern());
+
   private static final Pattern FIRST_WORD = Pattern.compile("\\p{L}+");
 
   /** Such as kr, zł, Fr. or R$. */
@@ -96,6 +100,9 @@ final class SpreadsheetAmounts {
 
   /** Returns whether a reading of {@code text} equals {@code value}. */
   static boolean hasValue(String text, @Nullable Separator separator, BigDecimal value) {
+    if (SCIENTIFIC_NOTATION.matcher(text).matches()) {
+      return new BigDecimal(text.replace(',', '.')).compareTo(value) == 0;
+    }
     return Stream.of(Separator.values())
         .filter(candidate -> separator == null || separator == candidate)
         .flatMap(candidate -> Stream.ofNullable(candidate.parseNumber(text)))

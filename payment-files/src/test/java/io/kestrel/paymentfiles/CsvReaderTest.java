@@ -221,6 +221,14 @@ class CsvReaderTest {
           id,from,to,amount,currency,name/A1,1,3,5,EUR,/A2,1,3,5,,Total/ | line 3: currency is missing
           id,from,to,amount,currency/A1,1,2.000,5,EUR/ | line 2: to="2.000"
           id,from,to,amount,currency/A1,1,9007199254740992.0,5,EUR/ | line 2: to="9007199254740992.0"
+          id,from,to,amount,currency/A1,1,3,5,EUR/A2,1,3,6,EUR/Total,1,3,11.00,EUR/ | line 4: the row with amount="11.00" may be a row of totals
+          id,from,to,amount,currency/A1,1,3,5,EUR/Subtotal,1,3,4.00,EUR/ | line 3: the row with amount="4.00" may be a row of totals
+          id,from,to,amount,currency,name/A1,1,3,5,EUR,/A2,1,3,6,USD,/A3,1,3,11,EUR,Total of January/ | line 4: the row with amount="11" may be a row of totals
+          id,from,to,amount,currency/A1,1,3,5,EUR/,,,5,EUR/A3,1,3,6,EUR/ | line 4: this payment follows line 3
+          A1,1.0,3.0,5,EUR/id,from,to,amount,currency/Z1,1.0,3.0,5,EUR/ | line 1: a payment is above
+          A1,1,3,1.25050E+03,/id,from,to,amount,currency/Z1,1,3,5,EUR/ | line 1: a payment is above
+          id,from,to,amount,currency,note/A1,1.0,3.0,5,EUR,"/A2,1.0,3.0,6,EUR,"/A3,1,3,7,EUR,/ | line 2: a quote
+          id,from,to,currency,amount,note/U-1,1.0,3,EUR,1,250.00/ | line 2: amount="1" and
           1,3,5.00,EUR/id,from,to,amount,currency/Z1,1,3,5,EUR/ | line 1: a payment is above
           A1,Doe, J,1,3,5,EUR/id,name,from,to,amount,currency/Z1,,1,3,5,EUR/ | line 1: a payment is above
           """)
@@ -243,6 +251,8 @@ class CsvReaderTest {
         "id,from,to,amount,currency/A1,1,3,5,EUR/Total,,,5.00,/",
         "id,from,to,amount,currency/A1,1,3,5,EUR/Total,1,3,5,/",
         "id;from;to;amount;currency/A1;1;3;5;EUR//;;;5,00;eur/",
+        "id,from,to,amount,currency/A1,1,3,5,EUR/Total,,,5.00E+00,/",
+        "id,from,to,amount,currency,name/A1,1,3,5,EUR,Total/",
         "id,from,to,amount,currency/GEN-0001,1,3,5,EUR",
         "id,currency,amount,from,to,note/A1,EUR,5,100,300,rent/",
         "from,to,currency,amount,id/1,3,EUR,5,250/",
@@ -254,6 +264,16 @@ class CsvReaderTest {
     assertThat(readTransfers(lines.replace('/', '\n'), null))
         .extracting(Transfer::amount)
         .containsExactly(500L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Total", "Total:", "Summe EUR", ""})
+  void rejectsTotalsWithAccountsInABatch(String label) {
+    assertError(
+        "name,from,to,amount,currency\nAnna,1,3,5,EUR\nBob,1,3,6,EUR\n" + label + ",1,3,11,EUR\n",
+        "payroll",
+        "line 4",
+        "may be a row of totals");
   }
 
   @Test
