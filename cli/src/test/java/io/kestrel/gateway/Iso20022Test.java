@@ -164,6 +164,11 @@ class Iso20022Test {
             message
                 .replace("001.08", "001.13")
                 .replace("<NbOfTxs>", "<XpryDtTm>2999-01-01T00:00:00Z</XpryDtTm><NbOfTxs>"),
+            createMessage("pacs009", UUID.randomUUID())
+                .replace("001.08", "001.12")
+                .replace(
+                    "</IntrBkSttlmAmt>",
+                    "</IntrBkSttlmAmt><XpryDtTm>2025-01-01T00:00:00Z</XpryDtTm>"),
             createMessage("pacs004", UUID.randomUUID())
                 .replace("<SttlmInf>", "<GrpRtr>true</GrpRtr><SttlmInf>"),
             createMessage("pacs002", UUID.randomUUID()).replace("ACCP", "PDNG"))) {

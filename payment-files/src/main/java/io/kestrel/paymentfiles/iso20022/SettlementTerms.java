@@ -105,6 +105,7 @@ public final class SettlementTerms {
 
   private void validateTimes(MessageElement transaction, @Nullable LocalDate date) {
     DEADLINE_NAMES.forEach(name -> rejectDeadline(transaction, "SttlmTmReq", name));
+    rejectDeadline(transaction, "XpryDtTm");
     rejectDeadline(transaction, "AddtlDtTm", "XpryDtTm");
     String earliestTime = transaction.getText("SttlmTmReq", "FrTm");
     if (!earliestTime.isEmpty()) {
