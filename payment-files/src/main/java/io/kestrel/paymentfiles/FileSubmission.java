@@ -372,8 +372,10 @@ final class FileSubmission {
         Match match =
             FileTag.createForRow(row, rowsHash)
                 .matchTransfer(row.transfer(), receipt.getTransfer());
+        // A submission that ended as unknown may be the one that was recorded.
         boolean isEarlier =
-            isOpen(answer)
+            answer.outcome() == null
+                || answer.outcome() instanceof Outcome.Refused
                 || match != Match.SAME_FILE
                 || receipt.getPosition() < status.ledgerSize();
         yield InstructionResult.createRecorded(row, receipt, match, isEarlier);

@@ -24,6 +24,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Files that are edited, interrupted or run concurrently, on a simulated ledger. */
 class EditedFileTest extends FileScenario {
   @Test
+  void reportsItsOwnLatePaymentAsSettled() {
+    nextClient.delaysRequests = true;
+    nextClient.callListener = _ -> ledger.deliverDelayedRequest(new Random(1));
+
+    assertThat(submitRows("1,,Anna", "2,,Bob")).isEqualTo("0 settled settled");
+    assertThat(submitRows("1,,Anna", "2,,Bob")).isEqualTo("0 already_settled already_settled");
+  }
+
+  @Test
   void paysInsertedRowOfBatchOnlyUnderANewName() {
     submitBatch("INV-1,", "INV-2,");
 
