@@ -73,7 +73,7 @@ public final class FileOptions {
       names = "--skip-history",
       description =
           "State that no form of this file ran before the bank's migration. No transaction is then"
-              + " held, and a --batch name is checked faster.")
+              + " held for its EndToEndId, and a --batch name is checked faster.")
   boolean skipsHistory;
 
   @Option(
@@ -147,8 +147,12 @@ public final class FileOptions {
 
   /** Returns whether the user states that {@code row} resends no payment that has other keys. */
   public boolean isNewPayment(Instruction row) {
-    return skipsHistory
-        || newPayments.contains(row.transfer().id().toString())
+    return skipsHistory || isNamedAsNew(row);
+  }
+
+  /** Returns whether {@code --new-payment} names {@code row}. */
+  public boolean isNamedAsNew(Instruction row) {
+    return newPayments.contains(row.transfer().id().toString())
         || newPayments.contains(row.transfer().id().toString().toUpperCase(Locale.ROOT))
         || (row.identifiers() instanceof Identifiers.Transaction transaction
             && !transaction.transactionId().isEmpty()

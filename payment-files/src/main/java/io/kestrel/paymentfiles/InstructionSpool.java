@@ -229,7 +229,7 @@ public final class InstructionSpool implements Closeable {
   }
 
   /** Ends the writing, and goes to the first instruction. It may be called again. */
-  void startReading() throws IOException {
+  public void startReading() throws IOException {
     requireNoErrors();
     if (instructionCount == 0) {
       throw new InputException("the file has no transfers");
@@ -244,11 +244,11 @@ public final class InstructionSpool implements Closeable {
     readCount = 0;
   }
 
-  boolean hasUnreadInstructions() {
+  public boolean hasUnreadInstructions() {
     return readCount < instructionCount;
   }
 
-  List<Instruction> readPage() throws IOException {
+  public List<Instruction> readPage() throws IOException {
     List<Instruction> page = new ArrayList<>();
     int characterCount = 0;
     while (hasUnreadInstructions()

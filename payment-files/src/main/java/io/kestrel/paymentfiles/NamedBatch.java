@@ -83,7 +83,7 @@ public final class NamedBatch {
   }
 
   /** Returns how many rows have the accounts, amount and currency of {@code content}. */
-  int getRowCount(Transfer content) {
+  public int getRowCount(Transfer content) {
     return getRowCount(TransferIds.formatContent(content));
   }
 

@@ -479,6 +479,35 @@ class MigratedBankTest extends FileScenario {
     assertPaidOnlyAfterDecision("TX-1", OTHER_UETR, "rent");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void holdsTheTxIdOfAPaymentWithoutUetrWhateverTheOptions(boolean isFirstRelease) {
+    recordReleasedTransaction(isFirstRelease, "TX-1", null);
+    ledger.keyPolicy = KeyPolicy.UETR_ONLY;
+    String resend =
+        SimulatedRun.formatMessage(
+            List.of(SimulatedRun.formatTransaction("TX-1", UETR, 3, 5, "rent")));
+
+    assertThat(submitFile("message.xml", resend, "--skip-history")).isEqualTo("1 pending");
+    assertThat(submitFile("message.xml", resend.replace("NOTPROVIDED", "E2E")))
+        .isEqualTo("1 pending");
+    assertThat(ledger.listPayments()).hasSize(1);
+    assertThat(submitFile("message.xml", resend, "--new-payment=" + UETR)).isEqualTo("0 settled");
+  }
+
+  @Test
+  void holdsABatchWhoseRowWasCancelledByTheIdOfAnEarlierResult() {
+    recordSecondReleaseTransaction("TX-1", UETR, "rent");
+    nextClient.readStatus();
+    UUID secondRowId = TransferIds.deriveFromBatch("PAYROLL", "1,3,500,EUR", 2);
+    nextClient.submit(Transfer.createCancellation(secondRowId, null)).join();
+
+    assertThat(submitBatch(",Anna", ",Bob", ",Carl")).isEqualTo("1 pending pending pending");
+    assertThat(readJoinedResult()).contains("gave to line 3");
+    assertThat(submitBatch(",Anna", ",Carl")).isEqualTo("1 pending pending");
+    assertThat(ledger.listPayments()).hasSize(1);
+  }
+
   @Test
   void paysNewUetrBesideAnEqualPaymentThatHadAUetr() {
     recordSecondReleaseTransaction("TX-1", UETR, "rent");

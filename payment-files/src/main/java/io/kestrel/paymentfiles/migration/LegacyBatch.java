@@ -13,10 +13,13 @@ import io.kestrel.paymentfiles.OccurrenceAssignment;
 import io.kestrel.paymentfiles.TransferIds;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -183,12 +186,45 @@ final class LegacyBatch {
       return "before the bank's migration, a file with other rows took the --batch name at position=%d%s"
           .formatted(claims.getLast().getPosition(), NEXT_STEP);
     }
+    String positionalIdReason = findPositionalIdReason();
+    if (positionalIdReason != null) {
+      return positionalIdReason;
+    }
     String content =
         options.skipsHistory() || options.isUnchanged() ? null : search.findUnsearchedContent();
     return content == null
         ? null
         : "the bank made too many payments before its migration to rule out that release 0.1.0 made one under the --batch name, such as that with from,to,minor_units,currency=%s; pass --skip-history if 0.1.0 never ran this name; otherwise restore the rows that it ran, and pass --unchanged"
             .formatted(content);
+  }
+
+  /**
+   * The results of earlier releases numbered rows with equal accounts and amounts in the file's
+   * order, and {@link OccurrenceAssignment} numbers them by their hashes. So an ID that was taken
+   * from such a result, and then cancelled or paid, would be given to another row.
+   */
+  private @Nullable String findPositionalIdReason() {
+    try {
+      spool.startReading();
+      while (spool.hasUnreadInstructions()) {
+        Map<UUID, Integer> linesById = new HashMap<>();
+        spool.readPage().stream()
+            .filter(row -> batch.getRowCount(row.transfer()) > 1)
+            .forEach(row -> linesById.put(row.transfer().id(), row.line()));
+        Optional<Map.Entry<UUID, TransferReceipt>> recorded =
+            ledger.findLaterSingleEntries(List.copyOf(linesById.keySet())).entrySet().stream()
+                .min(Comparator.comparing(entry -> linesById.get(entry.getKey())));
+        if (recorded.isPresent()) {
+          return "the --batch name has %s, whose ID an earlier release gave to line %d if the rows are in the order that it ran; remove every row that was cancelled or paid by its ID, and submit the other unpaid rows under a new name"
+              .formatted(
+                  InstructionResult.describeEntry(recorded.get().getValue()),
+                  linesById.get(recorded.get().getKey()));
+        }
+      }
+      return null;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   private boolean isLastClaim(long idSetHash) {

@@ -43,6 +43,15 @@ final class LegacyLedger {
     return entries;
   }
 
+  /** Finds the entries that follow the migration and are not from a file, as a cancellation is. */
+  Map<UUID, TransferReceipt> findLaterSingleEntries(List<UUID> ids) {
+    Map<UUID, TransferReceipt> entries = new HashMap<>(bank.findEntries(ids));
+    entries
+        .values()
+        .removeIf(entry -> isLegacyEntry(entry) || entry.getTransfer().fileHash() != null);
+    return entries;
+  }
+
   TransferReceipt getLegacyEntry(UUID id) {
     return requireNonNull(
         findLegacyEntries(List.of(id)).get(id),

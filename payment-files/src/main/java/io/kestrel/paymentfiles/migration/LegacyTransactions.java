@@ -125,7 +125,12 @@ final class LegacyTransactions {
     Map<UUID, LegacyLedger.Target> targets =
         ledger.followClaims(
             Stream.concat(
-                    rows.stream().flatMap(row -> row.listKeys().stream()),
+                    rows.stream()
+                        .flatMap(
+                            row ->
+                                Stream.concat(
+                                    row.listKeys().stream(),
+                                    Stream.ofNullable(findOmittedKey(row)))),
                     nameKeys.values().stream())
                 .toList());
     nameKeys.forEach(
@@ -140,13 +145,31 @@ final class LegacyTransactions {
 
   /** Under the policy {@code uetr_only}, the TxId no longer makes such a resend a conflict. */
   private boolean wasRejectedWithoutUetr(Instruction row) {
-    Identifiers.Transaction identifiers = getIdentifiers(row);
-    UUID key = identifiers.findTransactionKey();
+    UUID key = findOmittedKey(row);
     return key != null
-        && !row.listKeys().contains(key)
         && index
             .get()
-            .hasClaim(LegacyFormat.deriveConflictClaimId(row, key, identifiers.endToEndId()));
+            .hasClaim(
+                LegacyFormat.deriveConflictClaimId(row, key, getIdentifiers(row).endToEndId()));
+  }
+
+  /** Returns the key of the TxId if the policy {@code uetr_only} has removed it, or else null. */
+  private static @Nullable UUID findOmittedKey(Instruction row) {
+    UUID key = getIdentifiers(row).findTransactionKey();
+    return key == null || row.listKeys().contains(key) ? null : key;
+  }
+
+  /** Returns the payment without a UETR that has the omitted TxId, accounts and amount, or null. */
+  private static @Nullable TransferReceipt findOmittedKeyPayment(
+      Instruction row, Map<UUID, LegacyLedger.Target> targets) {
+    UUID key = findOmittedKey(row);
+    TransferReceipt entry = key == null ? null : requireNonNull(targets.get(key)).entry();
+    return entry != null
+            && entry.getTransfer().id().equals(key)
+            && TransferIds.formatContent(entry.getTransfer())
+                .equals(TransferIds.formatContent(row.transfer()))
+        ? entry
+        : null;
   }
 
   /**
@@ -194,11 +217,11 @@ final class LegacyTransactions {
     LegacyLedger.Target last = requireNonNull(targets.get(row.listKeys().getLast()));
     TransferReceipt firstEntry = first.entry();
     TransferReceipt lastEntry = last.entry();
-    if (firstEntry == null && wasRejectedWithoutUetr(row) && !options.isNewPayment(row)) {
+    if (firstEntry == null && wasRejectedWithoutUetr(row) && !options.isNamedAsNew(row)) {
       return RowPlan.createHold(
           row,
           "an earlier release rejected this transaction without its UETR; remove it if it was"
-              + " replaced, or else pass --new-payment "
+              + " replaced, or else omit its TxId or pass --new-payment "
               + row.transfer().id());
     }
     if (candidates.copy != null) {
@@ -209,6 +232,13 @@ final class LegacyTransactions {
         && !options.isNewPayment(row)
         && (lastEntry == null || !mayBePayment(row, lastEntry))) {
       return RowPlan.createHold(row, describeCandidates(candidates, entries));
+    }
+    TransferReceipt txIdPayment = findOmittedKeyPayment(row, targets);
+    if (firstEntry == null && txIdPayment != null && !options.isNamedAsNew(row)) {
+      return RowPlan.createHold(
+          row,
+          "it has the TxId, accounts and amount of %s, which has no UETR; remove the transaction if it is a resend, or else omit its TxId or pass --new-payment %s"
+              .formatted(InstructionResult.describeEntry(txIdPayment), row.transfer().id()));
     }
     if (firstEntry != null && lastEntry != null && LegacyClaims.isClaim(firstEntry.getTransfer())) {
       return new RowPlan.Withhold(
