@@ -1,6 +1,6 @@
 import { createHash } from "node:crypto";
 import { ByteReader, requireValid } from "./codec.js";
-import { Kind, listKeys, readItem, type Item } from "./transfer.js";
+import { Kind, LINK_ID_PREFIX, listKeys, readItem, type Item } from "./transfer.js";
 
 /** The result codes that this client acts on. docs/result-codes.md has all of them. */
 export const ResultCode = {
@@ -23,7 +23,6 @@ export interface TransferEntry {
 
 export const MAX_UETR_LINK_COUNT = 16;
 
-const LINK_ID_PREFIX = "ff554554524c4b";
 const LAST_SUCCESS_CODE = 166;
 const TRANSFER_ENTRY_KIND = 1;
 

@@ -79,12 +79,15 @@ export function resolveItem<Entry extends TransferEntry>(
       ? { status: "conflict", entry: entries[0] }
       : { status: "unusable" };
   }
-  const items = [item, ...entries.map((recorded) => recorded.item)];
+  const duplicates = entries.filter((recorded) => !firstEntries.includes(recorded));
+  const items = [item, ...duplicates.map((recorded) => recorded.item)];
   const content = items.find(({ kind }) => kind !== Kind.Cancellation);
   const isSamePayment =
     firstEntries.every((other) => other.item.id === entry.item.id) &&
     hasOneUetr &&
-    (entry.item.kind === Kind.Cancellation || hasEqualContent(content!, entry.item));
+    (entry.item.kind === Kind.Cancellation ||
+      content === undefined ||
+      hasEqualContent(content, entry.item));
   const corrections: Entry[] = [];
   for (const { item: recorded, uetrLinkIndex } of isSamePayment ? entries : []) {
     // A UETR with other content excludes no other, so its corrected resend needs a further link.

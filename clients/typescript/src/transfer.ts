@@ -63,6 +63,7 @@ const MAX_REFERENCE_BYTES = 140;
 const EXTENSION_MARKER = 0xff;
 const Flag = { AlternateId: 1, DetailsHash: 2, FileHash: 4, DerivedId: 8 };
 /** The size of the action's fields, by kind. A group's fields start with their size. */
+export const LINK_ID_PREFIX = "ff554554524c4b";
 const ACTION_BYTES = [0, 0, 1, 8, 32, 32, 32, 28, 0, 24];
 /** Follows the home generation in a request. */
 const RESERVED_FIELD = Buffer.alloc(4);
@@ -113,6 +114,11 @@ function parseKey(name: string, uuid: string): string {
   const key = String(uuid).replaceAll("-", "").toLowerCase();
   if (!/^[0-9a-f]{32}$/.test(key)) {
     throw new RangeError(`${name}="${uuid}", expected a UUID`);
+  }
+  if (key.startsWith(`${LINK_ID_PREFIX}0`)) {
+    throw new RangeError(
+      `${name}="${uuid}" has the reserved prefix of links, expected another UUID`,
+    );
   }
   return key;
 }

@@ -63,6 +63,20 @@ function recordClaim(id: string, reference: string): void {
   region.recordItem(claim, UNKNOWN_PAYER_ACCOUNT);
 }
 
+test("cancelling the keys of a conflict is a conflict, in either order", async () => {
+  assert.equal(await submitPayment(first), "saved 0");
+  assert.equal(await submitPayment(first, { alternateId: second, amount: 900n }), "conflict 0");
+  assert.equal(await cancelPayment(first, second), "conflict 0");
+  assert.equal(await cancelPayment(second, first), "conflict 0");
+  assert.equal(await cancelPayment(first), "saved 0");
+});
+
+test("rejects the ID of a link", async () => {
+  const linkId = "FF554554-524c-4b0f-9a41-5fe74b795b8e";
+  await assert.rejects(submitPayment(linkId), /reserved prefix/);
+  await assert.rejects(cancelPayment(first, linkId), /reserved prefix/);
+});
+
 test("pays once under every combination and spelling of a payment's keys", async () => {
   assert.equal(await submitPayment(second), "saved 0");
   assert.equal(await submitPayment(first, { alternateId: second }), "saved 0");

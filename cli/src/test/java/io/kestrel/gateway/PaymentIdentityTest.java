@@ -2,6 +2,7 @@ package io.kestrel.gateway;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.kestrel.cli.BankNetwork;
 import io.kestrel.cli.CommandResult;
@@ -22,6 +23,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A payment's identifiers across the gateway and the command line, on real processes. */
 class PaymentIdentityTest extends GatewayTestBase {
@@ -88,6 +91,59 @@ class PaymentIdentityTest extends GatewayTestBase {
     assertCommand(1, "transfer get --id " + text, 0, "result ok");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"7", "c"})
+  void paysAHexadecimalTxIdOnceInEitherOrder(String firstDigit) throws IOException {
+    for (boolean isTxIdFirst : List.of(true, false)) {
+      String text = firstDigit + UUID.randomUUID().toString().replace("-", "").substring(1);
+      String transaction = "'transfer_id':'" + UUID.randomUUID() + "','tx_id':'" + text + "'";
+      String soleId = "'transfer_id':'" + text + "'";
+
+      String payment =
+          submitPayment(isTxIdFirst ? transaction : soleId).getJson().path("transfer").toString();
+
+      assertReply(submitPayment(isTxIdFirst ? soleId : transaction), 200, payment);
+      assertReply(gateway.sendGet("/v1/transfers/" + text), 200, payment);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"7", "c"})
+  void findsAnAlternateIdWithoutItsHyphens(String firstDigit) throws IOException {
+    String alternateId = firstDigit + UUID.randomUUID().toString().substring(1);
+    Reply paid =
+        submitPayment(
+            "'transfer_id':'" + UUID.randomUUID() + "','alternate_id':'" + alternateId + "'");
+
+    assertReply(
+        submitPayment("'transfer_id':'" + alternateId.replace("-", "") + "'"),
+        200,
+        paid.getJson().path("transfer").toString());
+  }
+
+  @Test
+  void rejectsTheIdOfALink() throws IOException {
+    String id = "ff554554-524c-4b00-9a41-5fe74b795b8e";
+
+    assertReply(submitPayment("'transfer_id':'" + id + "'"), 400, "reserved prefix");
+    assertReply(
+        cancelPayment("'transfer_id':'" + UUID.randomUUID() + "','alternate_id':'" + id + "'"),
+        400,
+        "reserved prefix");
+    assertReply(gateway.sendGet("/v1/transfers/" + id), 400, "reserved prefix");
+    for (String name : List.of("pacs008", "pacs028", "pacs004")) {
+      assertReply(
+          gateway.sendPost("/v1/iso20022", IsoMessages.createMessage(name, UUID.fromString(id))),
+          400,
+          "FF01");
+    }
+    assertCommand(1, SUBMIT + "--id " + id, 2, "reserved prefix");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> callSdk(1, bank -> bank.cancelTransfer(UUID.fromString(id))));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> callSdk(1, bank -> bank.findTransfer(UUID.fromString(id))));
+  }
+
   @Test
   void reportsOtherDetailsAndASecondUetrAsConflicts() throws IOException {
     String keys = "'transfer_id':'" + UUID.randomUUID() + "','tx_id':'REUSED'";
@@ -147,6 +203,9 @@ class PaymentIdentityTest extends GatewayTestBase {
             submission,
             "transfer get --id DAILY",
             "transfer cancel --id DAILY",
+            "transfer cancel --id " + "c7".repeat(16),
+            "transfer get --id " + "7c".repeat(16),
+            submission.replace("--tx-id DAILY", "--id " + "7c".repeat(16)),
             submission.replace("--tx-id", "--id"),
             "transfer cancel --tx-id DAILY")) {
       assertCommand(3, command, 2, "pass the payment's UETR");

@@ -80,7 +80,10 @@ class UetrOnlyResendTest {
     assertCommand("transfer cancel" + idOptions, 1, OLD_UETR);
 
     assertCommand(SUBMIT_OTHER_AMOUNT + idOptions + " --confirm-new", 0, "result ok");
-    assertCommand(SUBMIT_OTHER_AMOUNT + " --id " + "1b".repeat(16), 0, "result ok");
+    String digits = "1b".repeat(16);
+    assertCommand(SUBMIT_OTHER_AMOUNT + " --id " + digits, 2, "pass the payment's UETR");
+    assertCommand(SUBMIT_OTHER_AMOUNT + " --id " + PaymentKeys.findUuid(digits), 0, "result ok");
+    assertCommand(SUBMIT_OTHER_AMOUNT + " --id " + digits, 0, "result ok");
   }
 
   @Test
@@ -129,6 +132,8 @@ class UetrOnlyResendTest {
     assertCommand("transfer get --id " + LETTER_UUID, 0, "result ok");
     assertCommand(SUBMIT + " --id " + LETTER_UUID, 0, NAME_KEY.toString());
     assertCommand("transfer cancel --id " + LETTER_UUID, 1, "Not cancelled");
+    assertCommand(SUBMIT + " --id " + LETTER_UUID.replace("-", ""), 0, NAME_KEY.toString());
+    assertCommand("transfer cancel --id " + LETTER_UUID.replace("-", ""), 1, "Not cancelled");
     try (GatewayProcess gateway = new GatewayProcess(profileFile)) {
       gateway.waitUntilReady();
       String body =

@@ -256,6 +256,7 @@ public abstract sealed class AccountReader extends PrincipalClient
   final <T> CompletableFuture<Verified<Map<UUID, T>>> findPayments(
       int bankId, List<UUID> ids, BiFunction<LookupResults, UUID, Optional<T>> find) {
     List<UUID> keys = copyLookupIds(ids);
+    keys.forEach(PaymentKeys::requireUnreserved);
     return runRead(
         (callContext, head) -> {
           LookupResults results = new LookupResults(mayHaveHistory());

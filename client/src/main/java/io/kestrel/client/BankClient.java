@@ -106,7 +106,8 @@ public final class BankClient extends AccountReader {
    * never fails, and cancelling it does not stop the transfer. Transfers that are open at the same
    * time may be recorded in any order.
    *
-   * @throws IllegalArgumentException if no request can hold {@code transfer}, as for a leg
+   * @throws IllegalArgumentException if no request can hold {@code transfer}, as for a leg, or if a
+   *     key is {@linkplain PaymentKeys#requireUnreserved reserved}
    */
   public CompletableFuture<Outcome> submit(Transfer transfer) {
     return submitTransfer(transfer, /* isResubmission= */ false);
@@ -142,6 +143,7 @@ public final class BankClient extends AccountReader {
    * payment or reservation with other content is a conflict.
    */
   public CompletableFuture<Outcome> cancelTransfer(Transfer transfer) {
+    requireUnreservedKeys(transfer);
     return core.getSubmitter().cancel(bank, transfer, keyPolicy, resendCheck, timeoutNanos);
   }
 
@@ -219,9 +221,16 @@ public final class BankClient extends AccountReader {
         .submit(bank, transfer, keyPolicy, resendCheck, timeoutNanos, isResubmission);
   }
 
+  private static void requireUnreservedKeys(Transfer transfer) {
+    PaymentKeys.requireUnreserved(transfer.id());
+    if (transfer.alternateId() != null) {
+      PaymentKeys.requireUnreserved(transfer.alternateId());
+    }
+  }
+
   /** A transfer that no request can hold would fail the transfers that share its request. */
   private static void requireSubmittable(Transfer transfer) {
-
+    requireUnreservedKeys(transfer);
     if (!transfer.getKind().isSubmitted()) {
       throw new IllegalArgumentException(
           "kind=" + transfer.getKind().getName() + ", expected one that banks submit");

@@ -3,6 +3,8 @@ package io.kestrel.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.kestrel.protocol.crypto.Sha256;
+import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.protocol.transfer.UetrLinks;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -11,13 +13,14 @@ import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The keys under which the ledger records a payment. Every interface derives them from a user's
  * identifier here. Changing a derivation would pay old files again.
  *
- * @param hasDerivedId whether both keys are derived from one name, so that {@code id} is no UETR
+ * @param hasDerivedId whether both keys are derived from one text, so that {@code id} is no UETR
  */
 public record PaymentKeys(UUID id, @Nullable UUID alternateId, boolean hasDerivedId) {
   /** Spreadsheets round numbers to this many digits. */
@@ -36,7 +39,8 @@ public record PaymentKeys(UUID id, @Nullable UUID alternateId, boolean hasDerive
 
   /**
    * Returns the keys with which one transfer is submitted or cancelled under the identifier {@code
-   * text}: the first two of {@link #listKeys}. A UUID with its hyphens has no {@code alternateId}.
+   * text}: its ID and, if the text can be a {@code TxId}, the key of that. The clients look up the
+   * name key of a UUID as a former key.
    *
    * @throws IllegalArgumentException if {@link #findId} returns null
    */
@@ -47,9 +51,32 @@ public record PaymentKeys(UUID id, @Nullable UUID alternateId, boolean hasDerive
           "id=\"%.70s\", expected a UUID, up to %d digits, or a name such as PAY-0001"
               .formatted(text, MAX_NUMBER_DIGITS));
     }
-    List<UUID> keys = listKeys(text);
-    return new PaymentKeys(
-        id, keys.size() > 1 ? keys.get(1) : null, keys.size() > 1 && findUuid(text) == null);
+    return isTransactionId(text)
+        ? new PaymentKeys(id, deriveFromTransactionId(text), /* hasDerivedId= */ true)
+        : new PaymentKeys(id, null);
+  }
+
+  /**
+   * Returns whether {@code transfer} has the keys of a UUID without hyphens, in one letter case.
+   */
+  public static boolean hasUuidAsTransactionId(Transfer transfer) {
+    String digits = transfer.id().toString().replace("-", "");
+    return Stream.of(digits, digits.toUpperCase(Locale.ROOT))
+        .anyMatch(text -> deriveFromTransactionId(text).equals(transfer.alternateId()));
+  }
+
+  /**
+   * Returns {@code key}.
+   *
+   * @throws IllegalArgumentException if a look-up would take {@code key} for the ID of a link
+   */
+  public static UUID requireUnreserved(UUID key) {
+    if (UetrLinks.isLinkId(key.getMostSignificantBits())) {
+      throw new IllegalArgumentException(
+          "id=%s starts with the reserved prefix ff554554-524c-4b0, expected another UUID"
+              .formatted(key));
+    }
+    return key;
   }
 
   /**
@@ -101,14 +128,20 @@ public record PaymentKeys(UUID id, @Nullable UUID alternateId, boolean hasDerive
     return NUMBER.matcher(text).matches() ? null : uuid;
   }
 
-  /** Returns the UUID that {@code text} spells, with all of its hyphens or none, or null. */
+  /**
+   * Returns the UUID that {@code text} spells, with all of its hyphens or none, or null.
+   *
+   * @throws IllegalArgumentException as {@link #requireUnreserved} does
+   */
   public static @Nullable UUID findUuid(String text) {
     if (UUID_FORM.matcher(text).matches()) {
-      return UUID.fromString(text);
+      return requireUnreserved(UUID.fromString(text));
     }
     return UUID_DIGITS.matcher(text).matches()
-        ? new UUID(
-            HexFormat.fromHexDigitsToLong(text, 0, 16), HexFormat.fromHexDigitsToLong(text, 16, 32))
+        ? requireUnreserved(
+            new UUID(
+                HexFormat.fromHexDigitsToLong(text, 0, 16),
+                HexFormat.fromHexDigitsToLong(text, 16, 32)))
         : null;
   }
 

@@ -3,6 +3,8 @@ package io.kestrel.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.kestrel.client.internal.lookup.FormerKeys;
+import io.kestrel.protocol.transfer.Transfer;
 import java.util.Locale;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -32,9 +34,23 @@ class PaymentKeysTest {
         .hasToString(text);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"ac9e6679742540de944be07fc1f90ae7", "7C9E6679742540DE944BE07FC1F90AE7"})
+  void recordsTheTxIdKeyOfUuidWithoutHyphens(String text) {
+    assertThat(PaymentKeys.parseId(text))
+        .isEqualTo(
+            new PaymentKeys(
+                PaymentKeys.findUuid(text), PaymentKeys.deriveFromTransactionId(text), true));
+  }
+
   @Test
-  void keepsTheNameKeyOfUuidWithoutHyphens() {
-    assertThat(PaymentKeys.parseId("ac9e6679742540de944be07fc1f90ae7").alternateId())
+  void looksUpTheNameKeyOfUuidWithoutHyphens() {
+    PaymentKeys keys = PaymentKeys.parseId("ac9e6679742540de944be07fc1f90ae7");
+    Transfer transfer =
+        Transfer.createCancellation(keys.id(), keys.alternateId())
+            .withDerivedId(keys.hasDerivedId());
+
+    assertThat(FormerKeys.create(transfer, null).nameKey())
         .hasToString("74bfb557-6000-a0e4-e4e4-4c98a35a0512");
   }
 
@@ -50,7 +66,14 @@ class PaymentKeysTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "1-2-3-4-5", "1234567890123456", "00000000000000000000000000000007"})
+  @ValueSource(
+      strings = {
+        "",
+        "1-2-3-4-5",
+        "1234567890123456",
+        "00000000000000000000000000000007",
+        "ff554554-524c-4b0f-9a41-5fe74b795b8e"
+      })
   void rejectsTextWithoutExactlyOneReading(String text) {
     assertThatIllegalArgumentException().isThrownBy(() -> PaymentKeys.parseId(text));
   }

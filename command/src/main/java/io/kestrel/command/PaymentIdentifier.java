@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keys those of a submission under the default {@link KeyPolicy}
  * @param possibleKeys every key that the user's text can mean; the first is {@code keys.id()}
- * @param hasUuid whether the user gave a UUID, under which any release has recorded the payment
+ * @param hasUuid whether the user gave a UUID that cannot be a {@code TxId}, under which any
+ *     release has recorded the payment
  * @param hasTransactionId whether the user gave a text as an ISO 20022 {@code TxId}
  * @param isConfirmedNew whether to skip the comparison with the bank's resend index
  */
@@ -65,11 +66,7 @@ public record PaymentIdentifier(
     }
     // Both keys are derived from one identifier, so they are no pair of a UETR and a TxId.
     return new PaymentIdentifier(
-        PaymentKeys.parseId(id),
-        PaymentKeys.listKeys(id),
-        PaymentKeys.findUuid(id) != null,
-        false,
-        true);
+        PaymentKeys.parseId(id), PaymentKeys.listKeys(id), isOnlyUuid(id), false, true);
   }
 
   /** Parses any one identifier of a payment, for a look-up, or throws IllegalArgumentException. */
@@ -80,10 +77,11 @@ public record PaymentIdentifier(
       throw FieldParser.createError("id", text, "a UUID, the id of a CSV row, or a TxId, in UTF-8");
     }
     return new PaymentIdentifier(
-        new PaymentKeys(keys.getFirst(), null),
-        keys,
-        PaymentKeys.findUuid(text.strip()) != null,
-        false);
+        new PaymentKeys(keys.getFirst(), null), keys, isOnlyUuid(text.strip()), false);
+  }
+
+  private static boolean isOnlyUuid(String text) {
+    return PaymentKeys.findUuid(text) != null && PaymentKeys.listKeys(text).size() == 1;
   }
 
   private static UUID parseUuid(String name, String text) {
@@ -123,7 +121,7 @@ public record PaymentIdentifier(
                 keys.id(),
                 possibleKeys.size() == 1
                     ? ""
-                    : " for a CSV id or a name, or %s for a TxId"
+                    : " for a UUID, a CSV id or a name, or %s for a TxId"
                         .formatted(possibleKeys.getLast())));
   }
 }

@@ -3,12 +3,10 @@ package io.kestrel.command;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.BankIdentity;
 import io.kestrel.client.Outcome;
-import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.support.InputException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -57,23 +55,12 @@ public final class PaymentKeySelector {
   }
 
   /**
-   * Cancels every key that {@code identifier} can mean, and stops at one that may be paid.
+   * Cancels the keys that a submission under {@code identifier} records.
    *
    * @throws InputException if the payment may be recorded under none of them
    */
   public Outcome cancelPayment(PaymentIdentifier identifier) {
-    PaymentKeys keys = identifier.keys();
-    BankClient client = selectClient(identifier);
-    // A cancellation has two keys, but 32 hexadecimal digits can be a UUID, a name or a TxId.
-    List<UUID> furtherKeys = new ArrayList<>(identifier.possibleKeys());
-    furtherKeys.removeAll(keys.toList());
-    for (UUID key : furtherKeys) {
-      Outcome outcome = bank.cancelTransfer(new PaymentKeys(keys.id(), key, true)).join();
-      if (!isNeverPaid(outcome)) {
-        return outcome;
-      }
-    }
-    return client.cancelTransfer(keys).join();
+    return selectClient(identifier).cancelTransfer(identifier.keys()).join();
   }
 
   private boolean isAnyKeyRecorded(List<UUID> keys) {

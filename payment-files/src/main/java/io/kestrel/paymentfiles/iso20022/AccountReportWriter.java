@@ -27,6 +27,7 @@ import com.prowidesoftware.swift.model.mx.dic.ReturnReason5Choice;
 import com.prowidesoftware.swift.model.mx.dic.TransactionParties6;
 import com.prowidesoftware.swift.model.mx.dic.TransactionReferences6;
 import io.kestrel.client.DayStatement;
+import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.command.Amounts;
 import io.kestrel.command.view.TransferView;
@@ -256,7 +257,9 @@ public final class AccountReportWriter {
     if (transfer.action() instanceof Action.Return action) {
       references.addPrtry(
           createReference("ORIGINAL_POSITION", Long.toString(action.originalPosition())));
-    } else if (id.version() == 4 && id.variant() == 2 && !transfer.hasDerivedId()) {
+    } else if (id.version() == 4
+        && id.variant() == 2
+        && (!transfer.hasDerivedId() || PaymentKeys.hasUuidAsTransactionId(transfer))) {
       references.setUETR(id.toString());
     }
     return references;

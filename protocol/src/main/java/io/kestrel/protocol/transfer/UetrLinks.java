@@ -60,7 +60,11 @@ public final class UetrLinks {
 
   /** Returns the key that an ID in a look-up of {@code bankId} stands for. */
   public static TransferKey createLookupKey(int bankId, long idHigh, long idLow) {
-    boolean isLink = idHigh >= ID_PREFIX && idHigh < ID_PREFIX + MAX_LINK_COUNT;
-    return new TransferKey(isLink ? ~bankId : bankId, idHigh, idLow);
+    return new TransferKey(isLinkId(idHigh) ? ~bankId : bankId, idHigh, idLow);
+  }
+
+  /** Returns whether a look-up takes an ID with the upper 64 bits {@code idHigh} for a link's. */
+  public static boolean isLinkId(long idHigh) {
+    return idHigh >= ID_PREFIX && idHigh < ID_PREFIX + MAX_LINK_COUNT;
   }
 }

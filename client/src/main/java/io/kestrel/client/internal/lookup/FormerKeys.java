@@ -25,8 +25,10 @@ public record FormerKeys(@Nullable UUID nameKey, @Nullable UUID reusedTxIdKey) {
   public static final FormerKeys NONE = new FormerKeys(null, null);
 
   public static FormerKeys create(Transfer transfer, @Nullable UUID reusedTxIdKey) {
+    // A derived pair of keys may be that of a UUID without hyphens.
+    boolean mayBeUuid = !transfer.hasDerivedId() || transfer.alternateId() != null;
     UUID nameKey =
-        transfer.getKind().allowsAlternateId() && !transfer.hasDerivedId()
+        transfer.getKind().allowsAlternateId() && mayBeUuid
             ? PaymentKeys.findFirstReleaseKey(transfer.id())
             : null;
     return new FormerKeys(
