@@ -16,6 +16,7 @@ export enum Domain {
   TlsBinding = 0x21,
   AbsenceStatement = 0x40,
   ConfigurationStatement = 0x41,
+  ProgressStatement = 0x42,
 }
 
 export const HASH_BYTES = 32;

@@ -7,6 +7,7 @@ import { requireValid } from "./codec.js";
 
 export interface ClientFrame {
   callId?: string;
+  minSize?: string;
   minEpoch?: string;
   authenticate?: {
     networkId: Buffer;
@@ -18,6 +19,7 @@ export interface ClientFrame {
   submit?: { request: Buffer };
   getConfigurationProofs?: { clusterId: number; firstEpoch: string };
   confirmConfiguration?: { nonce: Buffer };
+  confirmProgress?: { nonce: Buffer; awaitDrained: true };
   findTransfers?: { bankId: number; transferIds: Buffer[]; absentBeforeMillis: string };
 }
 

@@ -4,8 +4,10 @@ import { requireValid } from "./codec.js";
 import { getFaultTolerance, getQuorumSize } from "./configuration.js";
 import { Domain } from "./crypto.js";
 import type { OpenSubmissions } from "./open-submissions.js";
+import { ProgressPoll } from "./progress-poll.js";
 import type { SentIds, SentState } from "./sent-ids.js";
 import type { Session } from "./session.js";
+import type { Submission } from "./submission.js";
 import { awaitWithTimeout, createTimeout } from "./timing.js";
 import { ID_BYTES, MAX_TRANSFER_COUNT } from "./transfer.js";
 
@@ -21,6 +23,8 @@ const EARLIEST_MILLIS = 1n;
 export class LookupQueue {
   private readonly queuedIds = new Set<string>();
   private isRunning = false;
+  /** The latest poll that a quorum has answered. */
+  private poll: ProgressPoll | undefined;
 
   constructor(
     private readonly bankId: number,
@@ -65,7 +69,46 @@ export class LookupQueue {
     return this.openSubmissions.listWaiting(id).length > 0;
   }
 
+  /** Returns whether an absence at the size of `poll` rules out what `submission` needs of `id`. */
+  private isCovered(poll: ProgressPoll | undefined, submission: Submission, id: string): boolean {
+    return (
+      poll !== undefined &&
+      (poll.startMillis >= submission.startMillis ||
+        (poll.includesMigration &&
+          submission.isCheckingHistory(id) &&
+          !this.cluster.isBankSuspended()))
+    );
+  }
+
+  /** Replaces the poll if a call depends on an absence that it does not cover. */
+  private async refreshPoll(ids: string[]): Promise<void> {
+    const isSuspended = this.cluster.isBankSuspended();
+    const needsPoll = (id: string) =>
+      this.openSubmissions
+        .listWaiting(id)
+        .some(
+          (submission) =>
+            (isSuspended || submission.isLookingUp(id)) &&
+            !this.isCovered(this.poll, submission, id),
+        );
+    if (ids.some(needsPoll)) {
+      const poll = new ProgressPoll(this.cluster);
+      await this.awaitVoters(poll.answers);
+      this.poll = poll.findMinSize() === undefined ? this.poll : poll;
+    }
+  }
+
+  private async awaitVoters(answers: Promise<void>[]): Promise<void> {
+    const allAnswers = Promise.allSettled(answers);
+    await Promise.race([
+      allAnswers,
+      awaitFulfilled(answers, getQuorumSize(this.cluster.getConfiguration())),
+    ]);
+    await awaitWithTimeout(allAnswers, STRAGGLER_TIMEOUT_MILLIS);
+  }
+
   private async lookUpBatch(ids: string[]): Promise<void> {
+    await this.refreshPoll(ids);
     // A refusal reads the state file itself, and reports its errors.
     const states = await this.sentIds.findStates(ids).catch(() => new Map<string, SentState>());
     const chainTimeMillis = this.cluster.getChainTimeMillis();
@@ -94,7 +137,8 @@ export class LookupQueue {
     if (ids.length === 0) {
       return;
     }
-    const { bankId, cluster } = this;
+    const { bankId, cluster, poll } = this;
+    const minSize = String(poll?.findMinSize() ?? 0n);
     const signal = createTimeout(LOOKUP_TIMEOUT_MILLIS);
     const transferIds = ids.map((id) => Buffer.from(id, "hex"));
     /** By epoch and ID: each epoch may have f liars of its own. */
@@ -108,7 +152,10 @@ export class LookupQueue {
 
     const askVoter = async (session: Session) => {
       const { transferStatuses } = await session.makeCall(
-        { findTransfers: { bankId, transferIds, absentBeforeMillis: String(beforeMillis) } },
+        {
+          minSize,
+          findTransfers: { bankId, transferIds, absentBeforeMillis: String(beforeMillis) },
+        },
         signal,
       );
       requireValid(transferStatuses !== undefined, "the answer has no transfer statuses");
@@ -124,7 +171,7 @@ export class LookupQueue {
         }
       }
       const absentIds = new Set(
-        absence.length > 0 ? this.addAbsence(absence, beforeMillis, signers) : [],
+        absence.length > 0 ? this.addAbsence(absence, beforeMillis, signers, poll) : [],
       );
       await this.sentIds.markUnrefusable(
         unsentIds.filter((id) => !absentIds.has(id) && this.isPending(id) && addHolder(id)),
@@ -132,12 +179,15 @@ export class LookupQueue {
     };
 
     const answers = cluster.listVoterStatuses().map(({ session }) => askVoter(session));
-    const allAnswers = Promise.allSettled(answers);
-    await Promise.race([
-      allAnswers,
-      awaitFulfilled(answers, getQuorumSize(cluster.getConfiguration())),
-    ]);
-    await awaitWithTimeout(allAnswers, STRAGGLER_TIMEOUT_MILLIS);
+    await this.awaitVoters(answers);
+    // A liar may have stated a size that no ledger has, while a correct voter's answer was lost.
+    const faultTolerance = getFaultTolerance(cluster.getConfiguration());
+    void Promise.allSettled(answers).then((results) => {
+      const answerCount = results.filter(({ status }) => status === "fulfilled").length;
+      if (answerCount <= faultTolerance && this.poll === poll) {
+        this.poll = undefined;
+      }
+    });
   }
 
   /** Counts one voter's signed statement in `signers`, and returns its IDs. */
@@ -145,6 +195,7 @@ export class LookupQueue {
     statement: Buffer,
     beforeMillis: bigint,
     signers: Map<string, Set<number>>,
+    poll: ProgressPoll | undefined,
   ): string[] {
     const configuration = this.cluster.getConfiguration();
     const { fields, voterIndex } = this.cluster.verifyStatement(
@@ -167,7 +218,9 @@ export class LookupQueue {
       signers.set(key, (signers.get(key) ?? new Set<number>()).add(voterIndex));
       if (signers.get(key)!.size > getFaultTolerance(configuration)) {
         this.sentIds.markAbsent(id, beforeMillis);
-        this.openSubmissions.deliverAbsence(id);
+        this.openSubmissions.deliverAbsence(id, (submission) =>
+          this.isCovered(poll, submission, id),
+        );
       }
     }
     return fields.ids;

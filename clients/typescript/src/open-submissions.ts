@@ -62,8 +62,9 @@ export class OpenSubmissions {
     }
   }
 
-  deliverAbsence(id: string): void {
-    for (const submission of this.listWaiting(id)) {
+  /** Delivers an absence to the calls for which it is recent enough. */
+  deliverAbsence(id: string, isCovered: (submission: Submission) => boolean): void {
+    for (const submission of this.listWaiting(id).filter(isCovered)) {
       this.advanceSubmission(submission, id, () => submission.addAbsence(id));
     }
   }

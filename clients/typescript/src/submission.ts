@@ -68,6 +68,8 @@ export class Submission {
   readonly absentIds = new Set<string>();
   /** Why transfers are still pending. */
   detail = "DEADLINE_EXCEEDED: the call had no receipt within its timeout";
+  /** On the clock of `performance.now`. */
+  readonly startMillis = performance.now();
   private readonly receipts = new Map<string, Receipt>();
   private readonly sendableStates: Set<ItemState>;
   private hasCheckedHistory = false;
@@ -133,6 +135,11 @@ export class Submission {
 
   isLookingUp(id: string): boolean {
     return [...this.statesById.get(id)!].some(({ lookupKeys }) => lookupKeys);
+  }
+
+  /** Returns whether `id` is looked up only for items that have no entry under their own ID. */
+  isCheckingHistory(id: string): boolean {
+    return [...this.statesById.get(id)!].every(({ item }) => !this.receipts.has(item.id));
   }
 
   /** Returns the further keys whose receipts the call now needs. */

@@ -211,6 +211,20 @@ test("does not pay a UUID that release 0.1.0 paid without hyphens", async () => 
   assert.equal(region.paymentCount, 1);
 });
 
+for (const isBankMigrated of [false, true]) {
+  test(`a lagging voter does not hide a former key, isBankMigrated=${isBankMigrated}`, async () => {
+    Object.assign(region, { isBankMigrated, hasBankStartedMigrated: false, isLagging: true });
+    if (!isBankMigrated) {
+      assert.equal(await submitPayment("b0000000-0000-4000-8000-000000000001"), "saved 0");
+    }
+    region.recordItem(createItem({ ...CONTENT, id: "211423045471dea4456aac4c4c132142" }));
+    const { paymentCount } = region;
+
+    assert.equal(await submitPayment("a0000000-0000-4000-8000-00000000000b"), "saved 0");
+    assert.equal(region.paymentCount, paymentCount);
+  });
+}
+
 test("refuses a new UETR beside a reused TxId that an earlier release paid alone", async () => {
   region.hasBankStartedMigrated = false;
   client = region.openClient({ keyPolicy: "uetr_only", resendIndexFile: writeResendIndex([]) });

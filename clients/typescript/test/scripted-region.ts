@@ -30,6 +30,8 @@ export class ScriptedRegion extends EventEmitter {
   refusal: Failure | null = null;
   /** Whether it leaves requests and look-ups unanswered. */
   isSilent = false;
+  /** Whether a look-up sees only the first `minSize` keys. */
+  isLagging = false;
   private readonly signing = new SigningContext(Buffer.alloc(32));
   private readonly keys = generateKeyPairSync("ed25519");
 
@@ -107,17 +109,27 @@ export class ScriptedRegion extends EventEmitter {
   }
 
   /** Answers a look-up. Its size limit is one entry. */
-  async makeCall({ findTransfers }: ClientFrame, signal: AbortSignal) {
+  async makeCall({ findTransfers, confirmProgress, minSize }: ClientFrame, signal: AbortSignal) {
+    if (confirmProgress) {
+      const size = encodeI64(BigInt(this.ledger.size));
+      const flags = Buffer.of(1, 1);
+      const progress = Buffer.concat([encodeEpochId(EPOCH_ID), confirmProgress.nonce, size, flags]);
+      return {
+        statement: Buffer.concat([progress, this.signMessage(Domain.ProgressStatement, progress)]),
+      };
+    }
     this.lookupCount++;
     this.emit("lookup");
     await this.delayAnswer(signal);
     const ids = findTransfers!.transferIds.map((id) => id.toString("hex"));
-    const recordedId = ids.find((id) => this.ledger.has(id));
+    const hiddenKeys = this.isLagging ? [...this.ledger.keys()].slice(Number(minSize ?? 0)) : [];
+    const isExecuted = (id: string) => this.ledger.has(id) && !hiddenKeys.includes(id);
+    const recordedId = ids.find(isExecuted);
     const message = Buffer.concat([
       encodeEpochId(EPOCH_ID),
       encodeUnsigned(1, 4),
       encodeI64(BigInt(findTransfers!.absentBeforeMillis)),
-      encodeList(ids.filter((id) => !this.ledger.has(id)).map((id) => Buffer.from(id, "hex"))),
+      encodeList(ids.filter((id) => !isExecuted(id)).map((id) => Buffer.from(id, "hex"))),
     ]);
     const absence = Buffer.concat([message, this.signMessage(Domain.AbsenceStatement, message)]);
     return { transferStatuses: { recorded: recordedId && this.proveEntry(recordedId), absence } };

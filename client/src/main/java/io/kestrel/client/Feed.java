@@ -3,11 +3,11 @@ package io.kestrel.client;
 import io.kestrel.client.internal.ConnectionCore;
 import io.kestrel.client.internal.feed.FeedReader;
 import io.kestrel.client.internal.session.CallContext;
-import io.kestrel.protocol.api.ErrorCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /**
@@ -73,19 +73,17 @@ public final class Feed implements AutoCloseable {
   }
 
   /**
-   * Repeats {@link #readAvailable} after each timeout in which the feed has advanced through other
-   * banks' entries. To end it early, close the feed.
+   * Like {@link #readAvailable}, but the timeout starts again whenever the feed has advanced
+   * through other banks' entries during it.
    */
   public CompletableFuture<Verified<List<TransferReceipt>>> readAcrossGaps() {
-    int stepCount = reader.getCompletedStepCount();
-    return readAvailable()
-        .exceptionallyCompose(
-            failure ->
-                failure instanceof KestrelException exception
-                        && exception.getCode() == ErrorCode.DEADLINE_EXCEEDED
-                        && reader.getCompletedStepCount() != stepCount
-                    ? readAcrossGaps()
-                    : CompletableFuture.failedFuture(failure));
+    CallContext callContext = new CallContext(client::getPrincipal);
+    AtomicInteger stepCount = new AtomicInteger(reader.getCompletedStepCount());
+    callContext.extendTimeoutWhile(
+        () -> stepCount.getAndSet(reader.getCompletedStepCount()) != stepCount.get());
+    return startCall(
+        () ->
+            core.runCall(callContext, client.getTimeout(), reader::readAvailable, Optional::empty));
   }
 
   /** Returns the call's own future, since cancelling a dependent stage would not end the call. */

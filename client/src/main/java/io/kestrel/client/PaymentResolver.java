@@ -234,7 +234,7 @@ public final class PaymentResolver {
     }
     missingKeys.add(correctionId);
     hasUnlinkedUetr = true;
-    if (!isCancellation(transfer)) {
+    if (!isCancellation(transfer) && transfer.getKind().allowsAlternateId()) {
       correction =
           transfer
               .withDerivedId(false)

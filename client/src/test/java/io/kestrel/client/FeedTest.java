@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -55,6 +56,21 @@ class FeedTest extends ScriptedTestBase {
 
     assertThat(await(feed.readNext())).extracting(TransferReceipt::getPosition).containsExactly(1L);
     assertThat(await(feed.readAvailable()).value()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endedReadAcrossGapsLosesNoEntry(boolean isCancelled) {
+    Feed feed = payee.openFeed(0);
+    network.recordTransfer(BANK_ID, createTransfer(1));
+
+    feed.readAcrossGaps()
+        .completeExceptionally(isCancelled ? new CancellationException() : new TimeoutException());
+    scheduler.advance(Duration.ofSeconds(2));
+
+    assertThat(await(feed.readAcrossGaps()).value())
+        .extracting(TransferReceipt::getPosition)
+        .containsExactly(0L);
   }
 
   @Test

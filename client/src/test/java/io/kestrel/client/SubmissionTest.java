@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.scripted.ScriptedCluster;
+import io.kestrel.client.scripted.ScriptedReplica;
 import io.kestrel.protocol.api.Acknowledgement;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
@@ -192,6 +193,7 @@ class SubmissionTest extends ScriptedTestBase {
 
   @Test
   void sendsLargerRequestsOnlyWhileTheClusterHasABacklog() {
+    getHome().getVoters().forEach(ScriptedReplica::markBanksStartedMigrated);
     RegionConnection connection =
         openConnection(createBuilder().settings(ClientSettings.DEFAULT.withLinger(Duration.ZERO)));
     BankClient bank = openActiveBank(connection);

@@ -101,7 +101,7 @@ public final class FeedCommand implements Callable<Integer> {
   /** Goes on through an outage for as long as a replica answers. */
   private List<TransferReceipt> waitForEntries(ProfileConnection connection, Feed feed) {
     try {
-      return connection.await(feed.readNext());
+      return awaitPage(connection, feed.readNext());
     } catch (CommandFailure _) {
       Verified<List<TransferReceipt>> page = readPage(connection, feed);
       if (page.freshness().isStale()) {
@@ -112,8 +112,11 @@ public final class FeedCommand implements Callable<Integer> {
   }
 
   private static Verified<List<TransferReceipt>> readPage(ProfileConnection connection, Feed feed) {
-    CompletableFuture<Verified<List<TransferReceipt>>> page = feed.readAcrossGaps();
-    // It may outlast any number of timeouts, so await only converts its failure.
+    return awaitPage(connection, feed.readAcrossGaps());
+  }
+
+  /** A second timer would leave the feed's call open, so await only converts the failure. */
+  private static <T> T awaitPage(ProfileConnection connection, CompletableFuture<T> page) {
     page.handle((_, _) -> true).join();
     return connection.await(page);
   }

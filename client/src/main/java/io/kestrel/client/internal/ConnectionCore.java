@@ -21,6 +21,7 @@ import io.kestrel.client.internal.session.ReplicaSelector;
 import io.kestrel.client.internal.session.Router;
 import io.kestrel.client.internal.session.SessionEnvironment;
 import io.kestrel.client.internal.settlement.ReturnSubmitter;
+import io.kestrel.client.internal.submission.AbsenceBasis;
 import io.kestrel.client.internal.submission.HistoryCheck;
 import io.kestrel.client.internal.submission.OutcomeReporter;
 import io.kestrel.client.internal.submission.PaymentFollower;
@@ -134,9 +135,17 @@ public final class ConnectionCore {
             sentIds, trustedState, scheduler, runtime.workerExecutor(), this::execute);
     OutcomeReporter reporter =
         new OutcomeReporter(trustedState, sentIdRecorder, runtime.diagnostics());
-    PaymentFollower follower = new PaymentFollower(scheduler, router, trustedState);
+    reads =
+        new LedgerReads(
+            new FreshnessCheck(environment, router, trustedState, sentIds),
+            environment,
+            router,
+            trustedState);
+    AbsenceBasis absenceBasis = new AbsenceBasis(scheduler, router, reads);
+    PaymentFollower follower = new PaymentFollower(scheduler, router, trustedState, absenceBasis);
     RefusalCheck refusals =
-        new RefusalCheck(scheduler, router, trustedState, reporter, sentIdRecorder, follower);
+        new RefusalCheck(
+            scheduler, router, trustedState, reporter, sentIdRecorder, follower, absenceBasis);
     RequestResolver resolver =
         new RequestResolver(scheduler, trustedState, sentIdRecorder, refusals, follower);
     RequestTracker tracker =
@@ -159,14 +168,9 @@ public final class ConnectionCore {
             sentIdRecorder,
             refusals,
             follower,
-            new HistoryCheck(scheduler, trustedState, follower),
+            new HistoryCheck(scheduler, trustedState, follower, absenceBasis),
             settings);
-    reads =
-        new LedgerReads(
-            new FreshnessCheck(environment, router, trustedState, sentIds),
-            environment,
-            router,
-            trustedState);
+
     mayHaveHistory = !new Rules(genesis.getGenesisAt(0).getRulesVersion()).hasPaymentIdentity();
     transferReads = new TransferReads(reads, scheduler, router, trustedState);
     topologyWait = new TopologyWait(scheduler, router, trustedState);
@@ -316,15 +320,7 @@ public final class ConnectionCore {
       Supplier<Optional<T>> timeoutValue,
       CompletableFuture<T> result) {
     CompletableFuture<T> answer = CompletableFuture.completedFuture(callContext).thenCompose(body);
-    Cancellable timer =
-        scheduler.schedule(
-            timeout.toNanos(),
-            () ->
-                timeoutValue
-                    .get()
-                    .ifPresentOrElse(
-                        answer::complete,
-                        () -> answer.completeExceptionally(createTimeout(callContext, timeout))));
+    scheduleTimeout(callContext, timeout, timeoutValue, answer);
     result.whenComplete(
         (value, failure) -> {
           if (!answer.isDone()) {
@@ -333,7 +329,6 @@ public final class ConnectionCore {
         });
     answer.whenComplete(
         (value, failure) -> {
-          timer.cancel();
           callContext.finish();
           synchronized (openCalls) {
             openCalls.remove(callContext);
@@ -350,6 +345,29 @@ public final class ConnectionCore {
                     : cause);
           }
         });
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private <T> void scheduleTimeout(
+      CallContext callContext,
+      Duration timeout,
+      Supplier<Optional<T>> timeoutValue,
+      CompletableFuture<T> answer) {
+    Cancellable timer =
+        scheduler.schedule(
+            timeout.toNanos(),
+            () -> {
+              if (callContext.tryExtendTimeout()) {
+                scheduleTimeout(callContext, timeout, timeoutValue, answer);
+              } else {
+                timeoutValue
+                    .get()
+                    .ifPresentOrElse(
+                        answer::complete,
+                        () -> answer.completeExceptionally(createTimeout(callContext, timeout)));
+              }
+            });
+    answer.whenComplete((value, failure) -> timer.cancel());
   }
 
   private CallFailedException createTimeout(CallContext callContext, Duration timeout) {

@@ -1,5 +1,6 @@
 package io.kestrel.client.transport;
 
+import io.kestrel.client.internal.session.Callbacks;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.netty.channel.EventLoop;
@@ -26,17 +27,9 @@ final class EventLoopScheduler implements Scheduler {
 
   @Override
   public Cancellable schedule(long delayNanos, Runnable task) {
-    Future<?> future = eventLoop.schedule(() -> runLogged(task), delayNanos, TimeUnit.NANOSECONDS);
+    // Netty would store an exception in the future, where nobody reads it.
+    Future<?> future =
+        eventLoop.schedule(() -> Callbacks.runLogged(task), delayNanos, TimeUnit.NANOSECONDS);
     return () -> future.cancel(false);
-  }
-
-  /** Netty would store the exception in the future, where nobody reads it. */
-  private static void runLogged(Runnable task) {
-    try {
-      task.run();
-    } catch (RuntimeException exception) {
-      System.getLogger("io.kestrel.client")
-          .log(System.Logger.Level.ERROR, "timer task failed", exception);
-    }
   }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.testkit.simulator;
 
+
 import static io.kestrel.protocol.entry.ResultCode.CANCELLED;
 import static io.kestrel.protocol.entry.ResultCode.OK;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -78,6 +79,16 @@ final class PaymentIdentityTest extends PaymentScenario {
     assertConflict(submitTransfer(createPayment(OTHER_UETR, TX_ID)));
     assertConflict(cancelKeys(new UUID(1, 3), TX_ID));
     assertSaved(submitTransfer(createPayment(new UUID(1, 5), TX_ID).withDerivedId(true)), OK);
+  }
+
+  @Test
+  void kindWithoutAlternateIdUnderIdOfConflictIsConflict() {
+    Transfer migration = Transfer.createMigration(TX_ID, KeyPolicy.UETR_AND_TX_ID);
+    assertThat(submitTransfer(migration)).isInstanceOf(Outcome.Saved.class);
+    assertConflict(submitTransfer(createPayment(UETR, TX_ID)));
+
+    assertConflict(submitTransfer(migration.withId(UETR)));
+    assertConflict(submitTransfer(createPayment(UETR, null)));
   }
 
   @Test

@@ -32,7 +32,7 @@ public final class LookupResults implements TransferLookup.Listener {
     this.followsFormerKeys = followsFormerKeys;
   }
 
-  /** Returns a look-up that adds to these results. */
+  /** Returns a look-up that adds to these results. Its absences cover only the verified size. */
   public TransferLookup createLookup(
       ClusterSession session, TrustedState trustedState, int bankId, List<UUID> keys) {
     // The basis makes each signer execute the verified ledger first, so chain time adds nothing.

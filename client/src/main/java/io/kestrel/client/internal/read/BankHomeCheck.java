@@ -67,10 +67,25 @@ final class BankHomeCheck {
                       clusterId ->
                           clusterId == head.value().clusterId()
                               ? CompletableFuture.completedFuture(head)
-                              : read.apply(
-                                  checksByClusterId.computeIfAbsent(
-                                      clusterId, regionCheck::createRemoteCheck)));
+                              : read.apply(getRemoteCheck(clusterId)));
             });
+  }
+
+  /** Runs the check of the cluster that takes the transfers of {@code bankId}. */
+  CompletableFuture<Verified<Checkpoint>> readHomeHead(CallContext callContext, int bankId) {
+    return callContext
+        .waitUntilPresent(
+            scheduler, Router.TICK_NANOS, () -> Optional.ofNullable(router.findBankSession(bankId)))
+        .thenCompose(
+            session ->
+                (session.equals(router.findHomeSession())
+                        ? regionCheck
+                        : getRemoteCheck(session.getClusterId()))
+                    .readHead(callContext));
+  }
+
+  private FreshnessCheck getRemoteCheck(int clusterId) {
+    return checksByClusterId.computeIfAbsent(clusterId, regionCheck::createRemoteCheck);
   }
 
   private CompletableFuture<Optional<Integer>> findHome(CallContext callContext, int bankId) {

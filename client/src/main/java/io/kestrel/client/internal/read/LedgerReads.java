@@ -93,6 +93,13 @@ public final class LedgerReads {
             });
   }
 
+  /**
+   * Reads a head that only the home of {@code bankId} confirms, whatever the connection's region.
+   */
+  public CompletableFuture<Verified<Checkpoint>> readHomeHead(CallContext callContext, int bankId) {
+    return homeCheck.readHomeHead(callContext, bankId);
+  }
+
   private CompletableFuture<Verified<Checkpoint>> readHead(CallContext callContext) {
     return homeCheck.readHead(callContext, check -> check.readHead(callContext));
   }

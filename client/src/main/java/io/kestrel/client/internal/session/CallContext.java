@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
@@ -20,6 +21,7 @@ public final class CallContext {
   private final Supplier<? extends @Nullable Principal> principalSupplier;
   private int spreadOffset;
   private Runnable finishListener = () -> {};
+  private BooleanSupplier hasProgressed = () -> false;
   private @Nullable Failure lastFailure;
   private boolean isFinished;
   private boolean isDelivered;
@@ -97,6 +99,15 @@ public final class CallContext {
   /** Starts later calls at the next voter. */
   public void advanceSpreadOffset() {
     spreadOffset++;
+  }
+
+  /** Starts the call's timeout again each time that {@code condition} holds at its end. */
+  public void extendTimeoutWhile(BooleanSupplier condition) {
+    hasProgressed = condition;
+  }
+
+  public boolean tryExtendTimeout() {
+    return hasProgressed.getAsBoolean();
   }
 
   public void setFinishListener(Runnable listener) {

@@ -66,6 +66,8 @@ public final class BankQueue {
   private boolean isOverloaded;
 
   private long exemptionStartNanos = Long.MIN_VALUE;
+  private boolean isSuspended;
+  private long suspensionNanos;
   private boolean isLingering;
   private long lingerStartNanos;
 
@@ -197,7 +199,18 @@ public final class BankQueue {
     return taken;
   }
 
+  void recordSuspension(long nowNanos) {
+    suspensionNanos = isSuspended ? suspensionNanos : nowNanos;
+    isSuspended = true;
+  }
+
+  /** Returns when the voters first reported a suspension after the bank's latest request. */
+  long getSuspensionNanos() {
+    return suspensionNanos;
+  }
+
   void recordRequest(List<Transfer> transfers, long nowNanos) {
+    isSuspended = false;
     if (sharesRequest(transfers.get(0).getKind())) {
       exemptionStartNanos = nowNanos + RequestWindow.computeExemptionDelayNanos(transfers.size());
     }

@@ -9,6 +9,7 @@ import io.kestrel.client.internal.legacy.LegacyClaims;
 import io.kestrel.client.internal.lookup.FormerKeys;
 import io.kestrel.client.internal.lookup.LookupResults;
 import io.kestrel.client.internal.session.CallContext;
+import io.kestrel.client.internal.session.Callbacks;
 import io.kestrel.client.internal.session.ClusterSession;
 import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.internal.session.Router;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -45,14 +47,20 @@ public final class HistoryCheck {
   private final Scheduler scheduler;
   private final TrustedState trustedState;
   private final PaymentFollower follower;
+  private final AbsenceBasis absenceBasis;
   private final Set<BankQueue> banksWithLookup = new HashSet<>();
   private final Set<BankQueue> banksWithRetry = new HashSet<>();
   private final Map<BankQueue, Set<Submission>> deferredByBank = new LinkedHashMap<>();
 
-  public HistoryCheck(Scheduler scheduler, TrustedState trustedState, PaymentFollower follower) {
+  public HistoryCheck(
+      Scheduler scheduler,
+      TrustedState trustedState,
+      PaymentFollower follower,
+      AbsenceBasis absenceBasis) {
     this.scheduler = scheduler;
     this.trustedState = trustedState;
     this.follower = follower;
+    this.absenceBasis = absenceBasis;
   }
 
   /**
@@ -147,15 +155,23 @@ public final class HistoryCheck {
             .distinct()
             .toList();
     LookupResults results = new LookupResults();
-    results
-        .createLookup(session, trustedState, bank.getBankId(), keys)
-        .start(scheduler, new CallContext(bank::getPrincipal))
+    Predicate<AbsenceBasis.Coverage> coversBatch =
+        coverage -> batch.stream().allMatch(coverage::includesHistoryOf);
+    absenceBasis
+        .readCoverage(bank, coversBatch)
+        .thenCompose(
+            coverage ->
+                coversBatch.test(coverage)
+                    ? results
+                        .createLookup(session, trustedState, bank.getBankId(), keys)
+                        .start(scheduler, new CallContext(bank::getPrincipal))
+                    : CompletableFuture.completedFuture(false))
         .whenComplete(
             (isDecided, failure) ->
                 scheduler.schedule(
                     Boolean.TRUE.equals(isDecided) ? 0 : Router.TICK_NANOS,
                     () -> {
-                      batch.forEach(submission -> applyResults(submission, results));
+                      Callbacks.runForEach(batch, submission -> applyResults(submission, results));
                       bank.takeSubmissionsIf(Submission::isFinished);
                       if (failure != null) {
                         // The admission check refuses the queue if the key was revoked.

@@ -8,6 +8,7 @@ import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.internal.legacy.ResendCheck;
 import io.kestrel.client.internal.lookup.LookupResults;
 import io.kestrel.client.internal.session.CallContext;
+import io.kestrel.client.internal.session.Callbacks;
 import io.kestrel.client.internal.session.ClusterSession;
 import io.kestrel.client.internal.session.Router;
 import io.kestrel.client.state.TrustedState;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -33,16 +35,19 @@ public final class PaymentFollower {
   private final Scheduler scheduler;
   private final Router router;
   private final TrustedState trustedState;
+  private final AbsenceBasis absenceBasis;
 
   /** Bounded by the limit on outstanding transfers. A bank is present while its look-ups run. */
   private final Map<BankQueue, Set<Submission>> submissionsByBank = new LinkedHashMap<>();
 
   private @Nullable Submitter submitter;
 
-  public PaymentFollower(Scheduler scheduler, Router router, TrustedState trustedState) {
+  public PaymentFollower(
+      Scheduler scheduler, Router router, TrustedState trustedState, AbsenceBasis absenceBasis) {
     this.scheduler = scheduler;
     this.router = router;
     this.trustedState = trustedState;
+    this.absenceBasis = absenceBasis;
   }
 
   /** Completes the construction, since the submitter depends on this instance. */
@@ -62,10 +67,10 @@ public final class PaymentFollower {
   }
 
   void followSubmission(Submission submission) {
-    if (!tryReportOutcome(submission, Set.of())) {
+    if (!tryReportOutcome(submission, key -> false)) {
       BankQueue bank = submission.getBank();
       if (!submissionsByBank.containsKey(bank)) {
-        scheduler.schedule(0, () -> startLookup(bank));
+        scheduler.schedule(0, () -> startLookup(bank, /* needsCoverage= */ false));
       }
       submissionsByBank.computeIfAbsent(bank, key -> new LinkedHashSet<>()).add(submission);
     }
@@ -89,15 +94,31 @@ public final class PaymentFollower {
     }
   }
 
-  /** Returns false if a key outside {@code absentKeys} has to be looked up first. */
-  private boolean tryReportOutcome(Submission submission, Set<UUID> absentKeys) {
+  /** Returns false if a key that fails {@code isAbsent} has to be looked up first. */
+  private boolean tryReportOutcome(Submission submission, Predicate<UUID> isAbsent) {
+    try {
+      return tryResolvePayment(submission, isAbsent);
+    } catch (RuntimeException exception) {
+      Callbacks.logException(exception);
+      submission.reportOutcome(
+          new Outcome.Unknown("the entries of the ID could not be resolved: " + exception));
+      return true;
+    }
+  }
+
+  private boolean tryResolvePayment(Submission submission, Predicate<UUID> isAbsent) {
     PaymentResolver resolver = submission.resolvePayment();
     List<UUID> missingKeys = resolver.listMissingKeys();
-    if (!absentKeys.containsAll(missingKeys)
-        || !absentKeys.containsAll(submission.listUncheckedFormerKeys())) {
+    if (!missingKeys.stream().allMatch(isAbsent)) {
       return false;
     }
     Outcome outcome = resolver.findOutcome();
+    // A former key cannot change the outcome of a payment that has taken effect.
+    boolean isPaid =
+        outcome instanceof Outcome.Saved saved && PaymentResolver.hasTakenEffect(saved.receipt());
+    if (!isPaid && !submission.listUncheckedFormerKeys().stream().allMatch(isAbsent)) {
+      return false;
+    }
     boolean leavesPayableKey = submission.isCancellation() && outcome instanceof Outcome.Saved;
     Transfer correction = resolver.findCorrection();
     if (correction != null) {
@@ -148,8 +169,9 @@ public final class PaymentFollower {
             });
   }
 
+  /** An entry needs no current head, so one is read only after a look-up has found an absence. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void startLookup(BankQueue bank) {
+  private void startLookup(BankQueue bank, boolean needsCoverage) {
     Set<Submission> submissions = requireNonNull(submissionsByBank.get(bank));
     if (submissions.isEmpty()) {
       submissionsByBank.remove(bank);
@@ -157,42 +179,75 @@ public final class PaymentFollower {
     }
     ClusterSession session = router.findSettledBankSession(bank.getBankId());
     if (session == null) {
-      scheduler.schedule(Router.TICK_NANOS, () -> startLookup(bank));
+      scheduler.schedule(Router.TICK_NANOS, () -> startLookup(bank, needsCoverage));
       return;
     }
     List<Submission> batch =
         submissions.stream()
             .limit(AbsenceStatement.MAX_ID_COUNT / Submission.MAX_LOOKUP_KEY_COUNT)
             .toList();
+    LookupResults results = new LookupResults();
+    absenceBasis
+        .readCoverage(
+            bank, coverage -> !needsCoverage || batch.stream().allMatch(coverage::isCurrentFor))
+        .thenCompose(coverage -> lookUpBatch(session, batch, results, coverage))
+        .whenComplete(
+            (isDecided, failure) ->
+                scheduler.schedule(
+                    Boolean.TRUE.equals(isDecided) ? 0 : Router.TICK_NANOS,
+                    () -> startLookup(bank, !results.getAbsentKeys().isEmpty())));
+  }
+
+  /** Completes with whether the next look-up may start at once. */
+  private CompletableFuture<Boolean> lookUpBatch(
+      ClusterSession session,
+      List<Submission> batch,
+      LookupResults results,
+      AbsenceBasis.Coverage coverage) {
+    BankQueue bank = batch.get(0).getBank();
+    Set<Submission> submissions = requireNonNull(submissionsByBank.get(bank));
     List<UUID> keys =
         batch.stream()
             .flatMap(submission -> submission.listMissingKeys().stream())
             .distinct()
             .limit(AbsenceStatement.MAX_ID_COUNT)
             .toList();
-    LookupResults results = new LookupResults();
-    results
+    return results
         .createLookup(session, trustedState, bank.getBankId(), keys)
         .start(scheduler, new CallContext(bank::getPrincipal))
         .whenComplete(
-            (isDecided, failure) -> {
-              for (Submission submission : batch) {
-                if (submissions.contains(submission) && tryApplyResults(submission, results)) {
-                  submissions.remove(submission);
-                }
-              }
-              long delayNanos = Boolean.TRUE.equals(isDecided) ? 0 : Router.TICK_NANOS;
-              scheduler.schedule(delayNanos, () -> startLookup(bank));
-            });
+            (isDecided, failure) ->
+                Callbacks.runForEach(
+                    batch,
+                    submission -> {
+                      if (submissions.contains(submission)
+                          && tryApplyResults(submission, results, coverage)) {
+                        submissions.remove(submission);
+                      }
+                    }))
+        .thenApply(
+            isDecided ->
+                isDecided
+                    && (results.getAbsentKeys().isEmpty()
+                        || batch.stream()
+                            .filter(submissions::contains)
+                            .allMatch(coverage::isCurrentFor)));
   }
 
-  private boolean tryApplyResults(Submission submission, LookupResults results) {
+  private boolean tryApplyResults(
+      Submission submission, LookupResults results, AbsenceBasis.Coverage coverage) {
     for (UUID key : submission.listMissingKeys()) {
       TransferReceipt entry = results.getEntries().get(key);
       if (entry != null) {
         submission.addEntry(key, entry);
       }
     }
-    return tryReportOutcome(submission, results.getAbsentKeys());
+    return tryReportOutcome(
+        submission,
+        key ->
+            results.getAbsentKeys().contains(key)
+                && (submission.getFormerKeys().toList().contains(key)
+                    ? coverage.includesHistoryOf(submission)
+                    : coverage.isCurrentFor(submission)));
   }
 }

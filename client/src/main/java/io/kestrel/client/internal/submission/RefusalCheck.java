@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.client.internal.lookup.TransferLookup;
 import io.kestrel.client.internal.read.ReadBasis;
 import io.kestrel.client.internal.session.CallContext;
+import io.kestrel.client.internal.session.Callbacks;
 import io.kestrel.client.internal.session.ClusterSession;
 import io.kestrel.client.internal.session.Router;
 import io.kestrel.client.state.TrustedState;
@@ -22,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -63,6 +65,7 @@ public final class RefusalCheck {
   private final OutcomeReporter reporter;
   private final SentIdRecorder sentIds;
   private final PaymentFollower follower;
+  private final AbsenceBasis absenceBasis;
 
   /**
    * Oldest first. A bank is present while its one look-up runs, and for the interval after that.
@@ -83,13 +86,15 @@ public final class RefusalCheck {
       TrustedState trustedState,
       OutcomeReporter reporter,
       SentIdRecorder sentIds,
-      PaymentFollower follower) {
+      PaymentFollower follower,
+      AbsenceBasis absenceBasis) {
     this.scheduler = scheduler;
     this.router = router;
     this.trustedState = trustedState;
     this.reporter = reporter;
     this.sentIds = sentIds;
     this.follower = follower;
+    this.absenceBasis = absenceBasis;
   }
 
   /** Takes a submission that is in no queue, and in no request that can still be recorded. */
@@ -106,6 +111,9 @@ public final class RefusalCheck {
       scheduler.schedule(0, () -> startLookup(bank));
     }
     long nowNanos = scheduler.getMonotonicNanos();
+    if (isSuspension(cause)) {
+      bank.recordSuspension(nowNanos);
+    }
     long remainingNanos = submission.getRemainingNanos(nowNanos);
     long timeoutNanos =
         isSuspension(cause) ? remainingNanos : Math.min(LOOKUP_TIMEOUT_NANOS, remainingNanos);
@@ -210,7 +218,36 @@ public final class RefusalCheck {
         getLookups(bank).stream()
             .limit(AbsenceStatement.MAX_ID_COUNT / Transfer.MAX_KEY_COUNT)
             .toList();
+    absenceBasis
+        .readCoverage(
+            bank, coverage -> batch.stream().allMatch(refusal -> isCovered(refusal, coverage)))
+        // The look-up reports why the bank cannot read.
+        .exceptionally(failure -> AbsenceBasis.Coverage.NONE)
+        .thenCompose(coverage -> lookUpBatch(session, batch, coverage))
+        .whenComplete(
+            (isDecided, failure) -> {
+              long retryDelayNanos =
+                  batch.stream().anyMatch(getLookups(bank)::contains) ? Router.TICK_NANOS : 0;
+              scheduler.schedule(
+                  retryDelayNanos + INTERVAL_PER_BANK_NANOS * (lookupsByBank.size() - 1),
+                  () -> startLookup(bank));
+            });
+  }
+
+  /**
+   * Only the home of a suspended bank can confirm a current head. The bank records nothing, so one
+   * head serves the whole suspension.
+   */
+  private static boolean isCovered(Refusal refusal, AbsenceBasis.Coverage coverage) {
+    return !isSuspension(refusal.cause())
+        || coverage.isCurrentAt(refusal.submission().getBank().getSuspensionNanos());
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private CompletableFuture<Boolean> lookUpBatch(
+      ClusterSession session, List<Refusal> batch, AbsenceBasis.Coverage coverage) {
     List<Submission> submissions = batch.stream().map(Refusal::submission).toList();
+    BankQueue bank = submissions.get(0).getBank();
     // An ID whose earlier requests have all expired can be proved absent for good.
     long beforeMillis =
         1
@@ -229,36 +266,35 @@ public final class RefusalCheck {
             index.listIds(),
             beforeMillis,
             index);
-    lookup
+    return lookup
         .start(scheduler, new CallContext(bank::getPrincipal))
         .whenComplete(
             (isDecided, failure) -> {
-              for (Submission submission : submissions) {
-                if (submission.getIds().stream().anyMatch(lookup::isPending)
-                    && sentIds.findOpenExpiryMillis(submission) == 0) {
-                  submission.markResubmission();
-                  sentIds.recordForeignIds(List.of(submission));
-                } else if (beforeMillis > 1 && index.isAbsent(submission)) {
-                  sentIds.recordAbsence(
-                      submission, beforeMillis, networkEpoch, session.getClusterId());
-                }
-              }
-              for (Refusal refusal : batch) {
-                Submission submission = refusal.submission();
-                boolean isAnswered =
-                    failure != null
-                        || submission.isFinished()
-                        || index.isAbsent(submission)
-                        || reporter.mayBeRecorded(submission);
-                if (isAnswered || !isSuspension(refusal.cause())) {
-                  refuseOrDefer(refusal);
-                }
-              }
-              long retryDelayNanos =
-                  batch.stream().anyMatch(getLookups(bank)::contains) ? Router.TICK_NANOS : 0;
-              scheduler.schedule(
-                  retryDelayNanos + INTERVAL_PER_BANK_NANOS * (lookupsByBank.size() - 1),
-                  () -> startLookup(bank));
+              Callbacks.runForEach(
+                  submissions,
+                  submission -> {
+                    if (submission.getIds().stream().anyMatch(lookup::isPending)
+                        && sentIds.findOpenExpiryMillis(submission) == 0) {
+                      submission.markResubmission();
+                      sentIds.recordForeignIds(List.of(submission));
+                    } else if (beforeMillis > 1 && index.isAbsent(submission)) {
+                      sentIds.recordAbsence(
+                          submission, beforeMillis, networkEpoch, session.getClusterId());
+                    }
+                  });
+              Callbacks.runForEach(
+                  batch,
+                  refusal -> {
+                    Submission submission = refusal.submission();
+                    boolean isAnswered =
+                        failure != null
+                            || submission.isFinished()
+                            || (index.isAbsent(submission) && isCovered(refusal, coverage))
+                            || reporter.mayBeRecorded(submission);
+                    if (isAnswered || !isSuspension(refusal.cause())) {
+                      refuseOrDefer(refusal);
+                    }
+                  });
             });
   }
 }

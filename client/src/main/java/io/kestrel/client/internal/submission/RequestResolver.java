@@ -3,6 +3,7 @@ package io.kestrel.client.internal.submission;
 import io.kestrel.client.internal.lookup.TransferLookup;
 import io.kestrel.client.internal.read.ReadBasis;
 import io.kestrel.client.internal.session.CallContext;
+import io.kestrel.client.internal.session.Callbacks;
 import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.api.ErrorCode;
@@ -113,7 +114,8 @@ public final class RequestResolver {
         .start(scheduler, new CallContext(bank::getPrincipal))
         .whenComplete(
             (isDecided, failure) -> {
-              requests.forEach(
+              Callbacks.runForEach(
+                  requests,
                   request -> finishRequest(request, index, beforeMillis, networkEpoch, failure));
               long delayNanos = Boolean.TRUE.equals(isDecided) ? 0 : RETRY_DELAY_NANOS;
               scheduler.schedule(delayNanos, () -> busyBanks.remove(bank));
