@@ -313,7 +313,7 @@ def read_command(reader):
     fields += reader.read_list(read_operation), bytes(reader.data[start : reader.offset])
     reader.read_bytes(reader.read_u31() * (KEY_BYTES + SIGNATURE_BYTES))
     result = reader.read_u8()
-    reader.read_u16()  # failedOperationIndex
+    reader.read_u16()  # failedOperationIndex, or lagDayCount
     return Command(*fields, succeeded=result == 0)
 
 

@@ -260,6 +260,7 @@ public final class EntryReplayer {
         entry.origin().timestampMillis() <= entry.getCommand().getMaxTimestampMillis(),
         "the command had expired");
     EncodedCommand encoded = new EncodedCommand(entry.signedCommand().toBytes());
+    networkTimeMillis = Math.max(networkTimeMillis, entry.getMinNetworkTimeMillis());
     ledger.executeCommand(entry.origin(), encoded, networkTimeMillis);
     if (executed.isEmpty()) {
       CommandError error = ledger.findCommandError(encoded);
@@ -276,7 +277,8 @@ public final class EntryReplayer {
           "result="
               + command.result().getName()
               + " at operation "
-              + command.failedOperationIndex();
+              + command.failedOperationIndex()
+              + (command.lagDayCount() == 0 ? "" : " with lagDayCount=" + command.lagDayCount());
       case MembershipEntry membership -> "previousPosition=" + membership.previousPosition();
       case TopologyEntry topology -> topology.toString();
     };

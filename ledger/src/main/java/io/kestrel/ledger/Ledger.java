@@ -69,6 +69,9 @@ public final class Ledger {
   /** The origin of the current cut's last command. Only a command makes a topology change due. */
   private @Nullable EntryOrigin lastCommandOrigin;
 
+  /** That command's {@link CommandEntry#getMinNetworkTimeMillis}. */
+  private long lastCommandNetworkTimeMillis;
+
   /** The newest chain time seen, for dry runs only. */
   private long latestTimestampMillis;
 
@@ -175,9 +178,7 @@ public final class Ledger {
     }
     Governance draft = governance.createDraft();
     appendEntry(RegionRules.changeTopology(draft, registry.banks, origin, size), draft);
-    if (getRules().correctsLimitDays()) {
-      registry.correctLimitDays(size - 1, origin.timestampMillis());
-    }
+    correctLimitDays(size - 1, origin);
     return true;
   }
 
@@ -321,12 +322,16 @@ public final class Ledger {
   /** Writes what a replay needs beyond a snapshot, since it can stop inside a cut. */
   void encodeReplayContext(ByteWriter writer) {
     writer.writeOptional(lastCommandOrigin).writeList(finalDecisions.listDecisions());
+    if (getRules().recordsNetworkDays()) {
+      writer.writeLong(lastCommandNetworkTimeMillis);
+    }
   }
 
   /** Follows {@link #restore}. */
   void restoreReplayContext(ByteReader reader) {
     lastCommandOrigin = reader.readOptional(EntryOrigin::decode);
     finalDecisions.restoreDecisions(reader.readList(reader.getRemaining(), Decision::decode));
+    lastCommandNetworkTimeMillis = getRules().recordsNetworkDays() ? reader.readLong() : 0;
   }
 
   public long getSize() {
@@ -625,11 +630,18 @@ public final class Ledger {
     long moveCount = getMoveCount();
     CommandError error = execution.applyOperations();
     if (error == null) {
-      if (getMoveCount() > moveCount) {
-        registry.correctLimitDays(size, origin.timestampMillis());
-      }
-      appendEntry(new CommandEntry(origin, signed, ResultCode.OK, 0), execution.commit());
+      Governance next = execution.commit();
+      int lagDayCount = next.getRules().recordsNetworkDays() ? countLagDays(origin, networkTimeMillis) : 0;
+      CommandEntry entry = new CommandEntry(origin, signed, ResultCode.OK, 0, lagDayCount);
+      boolean hadCorrectedDays = getRules().correctsLimitDays();
+      appendEntry(entry, next);
       lastCommandOrigin = origin;
+      lastCommandNetworkTimeMillis = entry.getMinNetworkTimeMillis();
+      if (!hadCorrectedDays) {
+        correctLimitDays(0, origin);
+      } else if (getMoveCount() > moveCount) {
+        correctLimitDays(size - 1, origin);
+      }
       return;
     }
     execution.rollBack();
@@ -657,6 +669,24 @@ public final class Ledger {
     return true;
   }
 
+  private static int countLagDays(EntryOrigin origin, long networkTimeMillis) {
+    return Math.clamp(
+        TimeUnit.MILLISECONDS.toDays(networkTimeMillis) - TimeUnit.MILLISECONDS.toDays(origin.timestampMillis()),
+        0,
+        CommandEntry.MAX_LAG_DAY_COUNT);
+  }
+
+  /**
+   * Dates the daily totals of the banks that moved from {@code firstPosition} on no later than the
+   * last command, which has {@code origin}. Any region may order that command, so its time counts
+   * only if the network has not reached a later day.
+   */
+  private void correctLimitDays(long firstPosition, EntryOrigin origin) {
+    if (getRules().correctsLimitDays()) {
+      registry.correctLimitDays(firstPosition, Math.max(origin.timestampMillis(), lastCommandNetworkTimeMillis));
+    }
+  }
+
   private CommandExecution createExecution(Command command, long timestampMillis) {
     return new CommandExecution(signing, registry, governance, command, size, timestampMillis);
   }
@@ -668,9 +698,6 @@ public final class Ledger {
     size++;
     if (getRulesVersion() != newGovernance.getRulesVersion()) {
       finalDecisions.recordDecisions(governance);
-    }
-    if (newGovernance.getRules().correctsLimitDays() && !getRules().correctsLimitDays()) {
-      registry.correctLimitDays(0, entry.origin().timestampMillis());
     }
     governance = newGovernance;
     membershipVersion++;

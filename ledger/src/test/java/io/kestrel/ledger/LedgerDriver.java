@@ -231,7 +231,7 @@ final class LedgerDriver {
             keyId,
             timestampMillis + 1000,
             transfers.size(),
-            isLegacy ? null : Generations.INITIAL),
+            isLegacy ? null : Generations.create(bank == null ? 0 : bank.homeGeneration(), 0)),
         transfers,
         message -> signing.sign(key, Domain.REQUEST, message));
   }

@@ -1,5 +1,8 @@
 package io.kestrel.ledger;
 
+import org.opentest4j.AssertionFailedError;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.command.RegionOperation;
@@ -16,8 +19,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MovedBankLimitTest {
   private static final long DAY_MILLIS = TimeUnit.DAYS.toMillis(1);
 
+  enum Change {
+    MOVE,
+    RETIREMENT,
+    ACTIVATION
+  }
+
   @ParameterizedTest
-  @CsvSource({"4, 1", "4, 365", "3, 1", "3, 365"})
+  @CsvSource({"5, 1", "5, 365", "4, 1", "4, 365", "3, 1", "3, 365"})
   void dailyTotalResetsAtTheNewHomesMidnight(int rulesVersion, long leadDayCount) {
     SettlementDriver banks = new SettlementDriver(rulesVersion);
     banks.runCommand(new RegistryOperation.LimitBank(1, "EUR", 10, 10));
@@ -38,6 +47,45 @@ class MovedBankLimitTest {
       banks.advanceTime(DAY_MILLIS);
       assertThat(runPayment(banks)).isEqualTo(ResultCode.OK);
     }
+    banks.driver.assertReproducible();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"MOVE, 1", "MOVE, 365", "RETIREMENT, 1", "RETIREMENT, 365", "ACTIVATION, 1"})
+  void commandOfARegionWithSlowClocksGivesNoSecondAllowance(Change change, long lagDayCount) {
+    assertNoSecondAllowance(change == Change.ACTIVATION ? Rules.V3 : Rules.V5, change, lagDayCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The entries of rules version 4 lack the network's day, and must replay unchanged.",
+      withExceptions = AssertionFailedError.class)
+  void moveByARegionWithSlowClocksGivesNoSecondAllowanceUnderRulesVersion4() {
+    assertNoSecondAllowance(Rules.V4, Change.MOVE, 1);
+  }
+
+  private static void assertNoSecondAllowance(int rulesVersion, Change change, long lagDayCount) {
+    SettlementDriver banks = new SettlementDriver(rulesVersion);
+    banks.runCommand(new RegistryOperation.LimitBank(1, "EUR", 10, 10));
+    if (change == Change.ACTIVATION) {
+      banks.runCommand(new RegionOperation.RetireRegion(1, 2));
+    }
+    banks.advanceTime(lagDayCount * DAY_MILLIS);
+    runPayment(banks);
+
+    // Region 0 orders the command, and is neither the old nor the new home.
+    banks.driver.timestampMillis -= lagDayCount * DAY_MILLIS;
+    switch (change) {
+      case MOVE -> banks.runCommand(new RegistryOperation.MoveBank(1, 2));
+      case RETIREMENT -> banks.runCommand(new RegionOperation.RetireRegion(1, 2));
+      case ACTIVATION -> banks.activateLatestRules();
+    }
+    banks.advanceTime(lagDayCount * DAY_MILLIS);
+    assertThat(banks.ledger.findBank(1).homeClusterId()).isEqualTo(2);
+
+    assertThat(runPayment(banks)).isEqualTo(ResultCode.DAILY_LIMIT_EXCEEDED);
+    banks.advanceTime(DAY_MILLIS);
+    assertThat(runPayment(banks)).isEqualTo(ResultCode.OK);
     banks.driver.assertReproducible();
   }
 

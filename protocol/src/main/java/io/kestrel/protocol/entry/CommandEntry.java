@@ -1,5 +1,6 @@
 package io.kestrel.protocol.entry;
 
+import java.util.concurrent.TimeUnit;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.command.Command;
@@ -10,13 +11,32 @@ import io.kestrel.protocol.command.SignedCommand;
  * sequence number.
  *
  * @param failedOperationIndex the operation that caused {@code result}; 0 if that is OK
+ * @param lagDayCount the UTC days by which the origin's time is behind the network time; 0 unless
+ *     {@code result} is OK, and before rules version 5
  */
 public record CommandEntry(
-    EntryOrigin origin, SignedCommand signedCommand, ResultCode result, int failedOperationIndex)
+    EntryOrigin origin, SignedCommand signedCommand, ResultCode result, int failedOperationIndex, int lagDayCount)
     implements Entry {
+  public static final int MAX_LAG_DAY_COUNT = 0xffff;
+
+  public CommandEntry(
+      EntryOrigin origin, SignedCommand signedCommand, ResultCode result, int failedOperationIndex) {
+    this(origin, signedCommand, result, failedOperationIndex, 0);
+  }
+
   static CommandEntry decodeFields(EntryOrigin origin, ByteReader reader) {
-    return new CommandEntry(
-        origin, SignedCommand.decode(reader), ResultCode.decode(reader), reader.readShort());
+    SignedCommand signedCommand = SignedCommand.decode(reader);
+    ResultCode result = ResultCode.decode(reader);
+    return result == ResultCode.OK
+        ? new CommandEntry(origin, signedCommand, result, 0, reader.readShort())
+        : new CommandEntry(origin, signedCommand, result, reader.readShort());
+  }
+
+  /** Returns the start of the network time's day if that is after the origin's time; else 0. */
+  public long getMinNetworkTimeMillis() {
+    return lagDayCount == 0
+        ? 0
+        : TimeUnit.DAYS.toMillis(TimeUnit.MILLISECONDS.toDays(origin.timestampMillis()) + lagDayCount);
   }
 
   @Override
@@ -31,6 +51,7 @@ public record CommandEntry(
   @Override
   public void encode(ByteWriter writer) {
     EntryLayout.writePrefix(writer, getKind(), origin);
-    writer.write(signedCommand).write(result).writeShort(failedOperationIndex);
+    writer.write(signedCommand).write(result);
+    writer.writeShort(result == ResultCode.OK ? lagDayCount : failedOperationIndex);
   }
 }

@@ -18,8 +18,11 @@ public record Rules(int version) {
   /** The rules of Kestrel 0.4.0. */
   public static final int V4 = 4;
 
+  /** The rules of Kestrel 0.5.0. */
+  public static final int V5 = 5;
+
   /** The newest version that this software executes, and the one that a new network starts with. */
-  public static final int LATEST = V4;
+  public static final int LATEST = V5;
 
   /** The largest version that the formats can hold. */
   public static final int MAX_VERSION = 9999;
@@ -85,5 +88,10 @@ public record Rules(int version) {
 
   public boolean hasIdRuns() {
     return version >= V4;
+  }
+
+  /** Returns whether a successful command's entry has the day of the network time. */
+  public boolean recordsNetworkDays() {
+    return version >= V5;
   }
 }
