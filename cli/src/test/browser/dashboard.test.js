@@ -1,7 +1,7 @@
 // Watches a sandbox in Chromium. The tests run in order, and leave screenshots in target/.
 import assert from "node:assert/strict";
 import { execFile, execFileSync } from "node:child_process";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { mkdirSync, mkdtempSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { get } from "node:http";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
@@ -31,6 +31,12 @@ async function runKestrel(commandLine) {
 
 function waitForText(selector, text) {
   return page.locator(selector, { hasText: text }).first().waitFor();
+}
+
+/** The page requests a view only after it has rendered the previous one. */
+async function waitForRefresh() {
+  await page.waitForResponse("**/network.json");
+  await page.waitForRequest("**/network.json");
 }
 
 function saveScreenshot(name) {
@@ -86,10 +92,38 @@ test("claims nothing about the network when its key is rejected", async (context
   });
   await once(dashboard.stdout, "data");
   await page.goto(`http://${address}/`);
-  await waitForText("#health", "No status from frankfurt, lagos, sydney");
-  await waitForText("article.unknown", "is not registered");
+  await waitForText("#health", /^The profile's key is rejected in frankfurt, lagos, sydney$/);
+  assert.equal(await page.locator("#health").getAttribute("class"), "badge warning");
+  await page.locator("article.rejected .note").first().selectText();
+  await waitForRefresh();
+  assert.match(await page.evaluate("getSelection().toString()"), /is not registered/);
   await saveScreenshot("rejected-key");
   assert.doesNotMatch(await page.locator("body").innerText(), /refuse|first voters/);
+});
+
+test("refuses an address other than loopback without --behind-proxy", async () => {
+  await assert.rejects(runKestrel("dashboard --listen 0.0.0.0:7501"), {
+    code: 2,
+    stderr: /is not loopback.*--behind-proxy/,
+  });
+});
+
+test("warns while an archive is unusable", async () => {
+  const archive = join(directory, "archive");
+  mkdirSync(archive);
+  await runKestrel(`archive init ${archive} --config frankfurt-1/replica.toml`);
+  await runKestrel(
+    `archive set ${archive} --region frankfurt --allow-mutable-store --sign-with operators/region-frankfurt-1.key --sign-with operators/region-frankfurt-2.key`,
+  );
+  await waitForText("#health", "All regions accept writes");
+
+  renameSync(archive, `${archive}.moved`);
+  await waitForText("#health", /frankfurt-\d: archive problem/);
+  assert.equal(await page.locator("#health").getAttribute("class"), "badge warning");
+  await waitForText("td.warning", "archive: ");
+
+  renameSync(`${archive}.moved`, archive);
+  await waitForText("#health", "All regions accept writes");
 });
 
 test("shows a replacement, and then its history", async () => {
@@ -192,6 +226,14 @@ test("names every kind of problem, and calls nothing in sync without a commit", 
     /^No status from frankfurt · Writes refused in sydney · sydney-\d: slow disk/,
   );
 });
+
+for (const warning of ["protocol mismatch", "evidence of equivocation", "refuses writes"]) {
+  test(`names the warning "${warning}" in the headline`, async (context) => {
+    await replaceView(context, ({ frankfurt }) => (frankfurt.replicas[0].warnings = [warning]));
+    await waitForText("#health", `frankfurt-1: ${warning}`);
+    assert.equal(await page.locator("#health").getAttribute("class"), "badge warning");
+  });
+}
 
 test("shows a region without any answer as an outage", async (context) => {
   await replaceView(context, ({ sydney }) => setRegionState(sydney, "unknown", null));

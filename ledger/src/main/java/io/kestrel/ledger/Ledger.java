@@ -631,7 +631,8 @@ public final class Ledger {
     CommandError error = execution.applyOperations();
     if (error == null) {
       Governance next = execution.commit();
-      int lagDayCount = next.getRules().recordsNetworkDays() ? countLagDays(origin, networkTimeMillis) : 0;
+      int lagDayCount =
+          next.getRules().recordsNetworkDays() ? countLagDays(origin, networkTimeMillis) : 0;
       CommandEntry entry = new CommandEntry(origin, signed, ResultCode.OK, 0, lagDayCount);
       boolean hadCorrectedDays = getRules().correctsLimitDays();
       appendEntry(entry, next);
@@ -671,7 +672,8 @@ public final class Ledger {
 
   private static int countLagDays(EntryOrigin origin, long networkTimeMillis) {
     return Math.clamp(
-        TimeUnit.MILLISECONDS.toDays(networkTimeMillis) - TimeUnit.MILLISECONDS.toDays(origin.timestampMillis()),
+        TimeUnit.MILLISECONDS.toDays(networkTimeMillis)
+            - TimeUnit.MILLISECONDS.toDays(origin.timestampMillis()),
         0,
         CommandEntry.MAX_LAG_DAY_COUNT);
   }
@@ -683,7 +685,8 @@ public final class Ledger {
    */
   private void correctLimitDays(long firstPosition, EntryOrigin origin) {
     if (getRules().correctsLimitDays()) {
-      registry.correctLimitDays(firstPosition, Math.max(origin.timestampMillis(), lastCommandNetworkTimeMillis));
+      registry.correctLimitDays(
+          firstPosition, Math.max(origin.timestampMillis(), lastCommandNetworkTimeMillis));
     }
   }
 

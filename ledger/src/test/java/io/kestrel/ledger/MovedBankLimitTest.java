@@ -1,8 +1,5 @@
 package io.kestrel.ledger;
 
-import org.opentest4j.AssertionFailedError;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.command.RegionOperation;
@@ -10,8 +7,11 @@ import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.Rules;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /**
  * Bank 1 may pay 10 a day. It pays 6 while its home's clocks are ahead, and that home is retired.

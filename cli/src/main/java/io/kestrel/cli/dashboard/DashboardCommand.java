@@ -38,6 +38,12 @@ public final class DashboardCommand implements Callable<Integer> {
       description = "Where to serve the page. Default: ${DEFAULT-VALUE}.")
   private String listenAddress;
 
+  @Option(
+      names = "--behind-proxy",
+      description =
+          "Allow a --listen address other than loopback, because a proxy provides TLS and a login.")
+  private boolean isBehindProxy;
+
   @Mixin private ProfileOptions profileOptions;
   @Mixin private TimeoutOption timeout;
   @Mixin private OutputOptions output;
@@ -60,13 +66,17 @@ public final class DashboardCommand implements Callable<Integer> {
   private Dashboard startDashboard(ClientProfile profile, RegionSessions sessions)
       throws IOException {
     HostPort address = HostPort.parse(listenAddress);
+    InetSocketAddress socketAddress = new InetSocketAddress(address.host(), address.port());
+    if (!isBehindProxy
+        && !socketAddress.isUnresolved()
+        && !socketAddress.getAddress().isLoopbackAddress()) {
+      throw new InputException(
+          "--listen=%s is not loopback, and the dashboard has no TLS and no login; pass --behind-proxy if a proxy provides both"
+              .formatted(address));
+    }
     Genesis genesis = GenesisFile.read(profile.genesisFile());
     try {
-      return new Dashboard(
-          new InetSocketAddress(address.host(), address.port()),
-          genesis,
-          profile.region(),
-          sessions::getOperator);
+      return new Dashboard(socketAddress, genesis, profile.region(), sessions::getOperator);
     } catch (SocketException exception) {
       throw new InputException(
           "cannot listen on --listen=%s (%s); choose a free port on an address of this machine"

@@ -8,10 +8,16 @@ import org.jspecify.annotations.Nullable;
 final class LatestValue<T> {
   private volatile @Nullable T value;
   private volatile long arrivalNanos;
+  private volatile @Nullable Throwable failure;
   private CompletableFuture<?> call = CompletableFuture.completedFuture(null);
 
   @Nullable T findValue() {
     return value;
+  }
+
+  /** Returns why the last completed call failed, or null if it did not. */
+  @Nullable Throwable findFailure() {
+    return failure;
   }
 
   /** Returns the value, or null if it arrived more than {@code maxAgeNanos} ago. */
@@ -31,7 +37,9 @@ final class LatestValue<T> {
                   result -> {
                     value = result;
                     arrivalNanos = System.nanoTime();
-                  });
+                  })
+              .whenComplete(
+                  (_, exception) -> failure = exception == null ? null : exception.getCause());
     }
     return call;
   }

@@ -1,9 +1,11 @@
 package io.kestrel.cli.dashboard;
 
 import io.kestrel.cli.operator.RegionStatus;
+import io.kestrel.client.KestrelException;
 import io.kestrel.client.OperatorClient;
 import io.kestrel.client.admin.MembershipViews;
 import io.kestrel.protocol.api.ClusterMembership;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Membership;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.genesis.Genesis;
@@ -172,8 +174,18 @@ final class NetworkMonitor {
               MembershipViews.findCluster(membership, cluster.getSuccessorClusterId())
                   .map(ClusterMembership::getName)
                   .orElse("another region"));
-      default -> RegionView.createActive(cluster, findCurrentStatus(cluster));
+      default -> describeActiveRegion(cluster);
     };
+  }
+
+  private RegionView describeActiveRegion(ClusterMembership cluster) {
+    RegionStatus status = findCurrentStatus(cluster);
+    if ((status == null || !status.hasAnswers())
+        && getPolls(cluster).membership().findFailure() instanceof KestrelException failure
+        && failure.getCode() == ErrorCode.UNKNOWN_KEY) {
+      return RegionView.createRejected(cluster, String.valueOf(failure.getMessage()));
+    }
+    return RegionView.createActive(cluster, status);
   }
 
   /** A failed poll claims nothing, so its reason stays visible until the next one ends. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * One card of the page.
  *
  * @param state {@code available}, {@code unavailable}, {@code connecting}, {@code unknown}, {@code
- *     pending} or {@code retired}
+ *     rejected}, {@code pending} or {@code retired}
  * @param epoch the epoch that f + 1 voters have reached; null if fewer answer
  * @param quorumMargin how many more voters may fail; null, like the next two, if nobody was polled
  * @param ledgerSize the size that f + 1 voters have reached, which includes a correct one
@@ -42,7 +42,10 @@ record RegionView(
     List<RegionStatus.VoterRow> voters = status.voters();
     int faultTolerance = Configuration.computeFaultTolerance(voters.size());
     List<ReplicaView> replicas =
-        new ArrayList<>(voters.stream().map(ReplicaView::fromVoter).toList());
+        new ArrayList<>(
+            voters.stream()
+                .map(voter -> ReplicaView.fromVoter(voter, status.acceptsWrites()))
+                .toList());
     for (MemberStatus member : cluster.getMembersList()) {
       ReplicaView view = ReplicaView.fromMember(member);
       if (replicas.stream().noneMatch(replica -> replica.name().equals(view.name()))) {
@@ -60,6 +63,11 @@ record RegionView(
         findLowerBound(voters, "/unordered_millis", faultTolerance),
         replicas,
         cluster.getRequestedChangesList().stream().map(RegionView::describeChange).toList());
+  }
+
+  /** Describes a region that does not accept the dashboard's key, and may well be healthy. */
+  static RegionView createRejected(ClusterMembership cluster, String reason) {
+    return createUnpolled(cluster, "rejected", List.of(), List.of(reason));
   }
 
   static RegionView createPending(ClusterMembership cluster) {

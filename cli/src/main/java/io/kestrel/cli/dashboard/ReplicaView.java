@@ -5,7 +5,10 @@ import io.kestrel.client.admin.MembershipViews;
 import io.kestrel.core.health.Cause;
 import io.kestrel.protocol.api.MemberStatus;
 import io.kestrel.protocol.runtime.LatencyHistogram;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -13,6 +16,7 @@ import tools.jackson.databind.JsonNode;
  * One row of the page. A replica may report anything, so only typed values reach the browser.
  *
  * @param cause the label of its {@link Cause}
+ * @param warnings its other problems, in a few words each
  * @param detail its problem or its stage of joining; empty if neither
  * @param syncFraction the part of the history that it holds and has indexed; null if all or unknown
  * @param latencyBuckets its commit latencies since its start
@@ -22,14 +26,17 @@ record ReplicaView(
     String name,
     String role,
     String cause,
+    List<String> warnings,
     String detail,
     @Nullable Long ledgerSize,
     @Nullable Double syncFraction,
     List<LatencyHistogram.Bucket> latencyBuckets,
     long requestCount) {
   private static final int MAX_BUCKET_COUNT = 64;
+  private static final int MAX_EQUIVOCATOR_COUNT = 8;
 
-  static ReplicaView fromVoter(RegionStatus.VoterRow voter) {
+  /** {@code acceptsWrites} is true of the region; otherwise a voter's refusal is no news. */
+  static ReplicaView fromVoter(RegionStatus.VoterRow voter, boolean acceptsWrites) {
     JsonNode details = voter.details();
     Long ledgerSize = voter.ledgerSize();
     if (details == null || ledgerSize == null) {
@@ -37,11 +44,16 @@ record ReplicaView(
           voter.name(),
           voter.role(),
           voter.diagnosis().cause(),
+          List.of(),
           voter.describeProblems(),
           null,
           null,
           List.of(),
           0);
+    }
+    List<String> warnings = new ArrayList<>(voter.listWarnings());
+    if (acceptsWrites && !voter.problem().isEmpty()) {
+      warnings.add("refuses writes");
     }
     long remainingCount =
         Math.max(
@@ -51,7 +63,8 @@ record ReplicaView(
         voter.name(),
         voter.role(),
         voter.diagnosis().cause(),
-        voter.describeProblems(),
+        warnings,
+        describeVoter(voter),
         ledgerSize,
         remainingCount > 0
             ? Double.valueOf(1 - (double) remainingCount / Math.max(remainingCount, ledgerSize))
@@ -69,6 +82,19 @@ record ReplicaView(
         details.at("/commit_latency/count").asLong(0));
   }
 
+  private static String describeVoter(RegionStatus.VoterRow voter) {
+    String evidence =
+        voter.equivocators().isEmpty()
+            ? ""
+            : "holds evidence against "
+                + voter.equivocators().stream()
+                    .limit(MAX_EQUIVOCATOR_COUNT)
+                    .collect(Collectors.joining(", "));
+    return Stream.of(voter.describeProblems(), evidence)
+        .filter(text -> !text.isEmpty())
+        .collect(Collectors.joining("; "));
+  }
+
   /** Describes a member that was not polled, from what the ledger records about it. */
   static ReplicaView fromMember(MemberStatus member) {
     boolean isRetiring = member.getRole() == MemberStatus.MemberRole.MEMBER_ROLE_RETIRING;
@@ -84,6 +110,7 @@ record ReplicaView(
         MembershipViews.decodeMember(member).name(),
         isRetiring ? "retiring" : "learner",
         Cause.NONE.getLabel(),
+        List.of(),
         detail,
         null,
         null,

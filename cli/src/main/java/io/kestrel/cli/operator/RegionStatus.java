@@ -9,6 +9,7 @@ import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.support.Json;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -96,6 +97,27 @@ public record RegionStatus(
           && details.at("/sync/history_complete").asBoolean(false)
           && !isBuildingBalanceIndex(details)
           && describeArchiveProblem().isEmpty();
+    }
+
+    /**
+     * Returns a few words for each problem that {@code kestrel status} shows or waits for, apart
+     * from the voter's diagnosis and its write refusal.
+     */
+    public List<String> listWarnings() {
+      List<String> warnings = new ArrayList<>();
+      if (!describeMismatchedPeers().isEmpty()) {
+        warnings.add("protocol mismatch");
+      }
+      if (!describeArchiveProblem().isEmpty()) {
+        warnings.add("archive problem");
+      }
+      if (!equivocators.isEmpty()) {
+        warnings.add("evidence of equivocation");
+      }
+      if (warnings.isEmpty() && problem.isEmpty() && diagnosis.voting() && !isHealthy()) {
+        warnings.add("incomplete history or index");
+      }
+      return warnings;
     }
 
     private String describeArchiveProblem() {

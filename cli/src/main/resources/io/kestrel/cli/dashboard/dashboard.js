@@ -13,12 +13,14 @@ const STATE_STYLES = {
   available: "good",
   unavailable: "bad",
   unknown: "bad",
+  rejected: "warning",
   pending: "warning",
 };
 const STATE_LABELS = {
   available: "accepts writes",
   unavailable: "refuses writes",
   unknown: "no status",
+  rejected: "key rejected",
 };
 const ROLE_STYLES = { leader: "accent", follower: "", unreachable: "bad", retiring: "muted" };
 
@@ -32,8 +34,23 @@ function createElement(tag, className, ...children) {
   return element;
 }
 
+/** Gives `parent` the content of `nodes`, and keeps each unchanged node, so a selection stays. */
+function updateChildren(parent, nodes) {
+  nodes.forEach((node, index) => {
+    const current = parent.childNodes[index];
+    if (current === undefined) {
+      parent.append(node);
+    } else if (current.cloneNode().isEqualNode(node.cloneNode())) {
+      updateChildren(current, [...node.childNodes]);
+    } else {
+      current.replaceWith(node);
+    }
+  });
+  [...parent.childNodes].slice(nodes.length).forEach((node) => node.remove());
+}
+
 function setText(id, text) {
-  document.getElementById(id).textContent = text;
+  updateChildren(document.getElementById(id), [document.createTextNode(text)]);
 }
 
 function formatNumber(value, unit = "") {
@@ -107,15 +124,21 @@ function renderHealth(text, style) {
   setText("health", text);
 }
 
+function listWarnings({ cause, role, warnings }) {
+  if (cause !== "none") {
+    return [cause.replace("_", " "), ...warnings];
+  }
+  return role === "unreachable" ? [role] : warnings;
+}
+
 /** A region without any answer is one problem, so its replicas are not listed. */
 function listReplicaProblems(regions) {
   const problems = regions
     .filter(({ state }) => state !== "unknown")
     .flatMap(({ replicas }) => replicas)
-    .filter(({ cause, role }) => cause !== "none" || role === "unreachable")
-    .map(
-      ({ name, cause, role }) => `${name}: ${cause === "none" ? role : cause.replace("_", " ")}`,
-    );
+    .map((replica) => [replica.name, listWarnings(replica)])
+    .filter(([, warnings]) => warnings.length > 0)
+    .map(([name, warnings]) => `${name}: ${warnings.join(", ")}`);
   if (problems.length > MAX_WARNING_COUNT) {
     problems.splice(MAX_WARNING_COUNT, Infinity, `${problems.length - MAX_WARNING_COUNT} more`);
   }
@@ -131,6 +154,11 @@ function describeHealth(regions) {
   const problems = [
     ...describeRegions("No status from", "bad", ({ state }) => state === "unknown"),
     ...describeRegions("Writes refused in", "bad", ({ state }) => state === "unavailable"),
+    ...describeRegions(
+      "The profile's key is rejected in",
+      "warning",
+      ({ state }) => state === "rejected",
+    ),
     ...describeRegions(
       "No quorum margin in",
       "warning",
@@ -194,7 +222,7 @@ function createReplicaRows(replica, region) {
   );
   const detail = createElement(
     "td",
-    replica.cause === "none" ? "detail" : "detail warning",
+    listWarnings(replica).length > 0 ? "detail warning" : "detail",
     replica.detail,
   );
   detail.colSpan = row.cells.length;
@@ -267,8 +295,8 @@ function describeHistory({ history, regions_without_history: missing }) {
 function renderView(view) {
   renderFigures(addSample(view));
   renderHealth(...describeHealth(view.regions));
-  document.getElementById("regions").replaceChildren(...view.regions.map(createRegionCard));
-  document.getElementById("history").replaceChildren(...view.history.map(createHistoryRow));
+  updateChildren(document.getElementById("regions"), view.regions.map(createRegionCard));
+  updateChildren(document.getElementById("history"), view.history.map(createHistoryRow));
   setText("history-note", describeHistory(view));
 }
 

@@ -1,10 +1,10 @@
 package io.kestrel.protocol.entry;
 
-import java.util.concurrent.TimeUnit;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.SignedCommand;
+import java.util.concurrent.TimeUnit;
 
 /**
  * An authenticated command with its result. A command that failed changed nothing but its scope's
@@ -15,12 +15,19 @@ import io.kestrel.protocol.command.SignedCommand;
  *     {@code result} is OK, and before rules version 5
  */
 public record CommandEntry(
-    EntryOrigin origin, SignedCommand signedCommand, ResultCode result, int failedOperationIndex, int lagDayCount)
+    EntryOrigin origin,
+    SignedCommand signedCommand,
+    ResultCode result,
+    int failedOperationIndex,
+    int lagDayCount)
     implements Entry {
   public static final int MAX_LAG_DAY_COUNT = 0xffff;
 
   public CommandEntry(
-      EntryOrigin origin, SignedCommand signedCommand, ResultCode result, int failedOperationIndex) {
+      EntryOrigin origin,
+      SignedCommand signedCommand,
+      ResultCode result,
+      int failedOperationIndex) {
     this(origin, signedCommand, result, failedOperationIndex, 0);
   }
 
@@ -36,7 +43,8 @@ public record CommandEntry(
   public long getMinNetworkTimeMillis() {
     return lagDayCount == 0
         ? 0
-        : TimeUnit.DAYS.toMillis(TimeUnit.MILLISECONDS.toDays(origin.timestampMillis()) + lagDayCount);
+        : TimeUnit.DAYS.toMillis(
+            TimeUnit.MILLISECONDS.toDays(origin.timestampMillis()) + lagDayCount);
   }
 
   @Override
