@@ -63,12 +63,13 @@ public record DayHistory(List<DayStart> starts) implements Encodable {
   }
 
   /**
-   * Returns whether the day began before this history did, in a ledger that already had entries.
+   * Returns whether the day began before this history did, in a ledger that already had entries. A
+   * start with epochDay 0 is of cuts without a majority's time, so it dates nothing.
    */
   public boolean isUnrecorded(long epochDay) {
     return !starts.isEmpty()
         && starts.getFirst().position() > 0
-        && epochDay <= starts.getFirst().epochDay();
+        && starts.stream().noneMatch(start -> start.epochDay() > 0 && start.epochDay() < epochDay);
   }
 
   /** Returns where a recorded day began, or {@link Entry#NO_POSITION} if it has not begun. */

@@ -44,6 +44,16 @@ class DayHistoryTest {
     assertThat(ByteReader.decode(history.toBytes(), DayHistory::decode)).isEqualTo(history);
   }
 
+  @Test
+  void recoveredLedgerRecordsNoDayUntilAfterTheFirstOneOfAMajority() {
+    DayHistory history = appendCut(DayHistory.EMPTY, 500, 10, 0);
+    assertThat(history.isUnrecorded(9)).isTrue();
+
+    history = appendCut(appendCut(history, 500, 10, 10), 600, 11, 11);
+    assertThat(LongStream.rangeClosed(0, 11).filter(history::isUnrecorded)).hasSize(11);
+    assertThat(history.getFirstPosition(11)).isEqualTo(600);
+  }
+
   private static DayHistory appendCut(DayHistory history, long firstPosition, long... chainDays) {
     return history.appendCut(
         firstPosition, LongStream.of(chainDays).map(TimeUnit.DAYS::toMillis).toArray());
