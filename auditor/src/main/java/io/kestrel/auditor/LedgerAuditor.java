@@ -250,7 +250,9 @@ final class LedgerAuditor implements AutoCloseable {
     chunkRequests = new ArrayList<>();
     List<CompletableFuture<Void>> steps = new ArrayList<>();
     steps.add(CompletableFuture.runAsync(() -> rootChecker.addEntries(entries), rootThread));
-    if (firstPosition >= previous.getIndexedSize()) {
+    // The stored runs already have the keys of the entries that are reread below their end.
+    boolean isIndexed = firstPosition < previous.getIndexedSize();
+    if (!isIndexed) {
       steps.add(
           CompletableFuture.runAsync(
               () -> addIds(firstPosition, entries, decodedEntries), idThread));
@@ -261,7 +263,7 @@ final class LedgerAuditor implements AutoCloseable {
             Optional.ofNullable(
                 Finding.selectEarlier(
                     verifySignatures(requests).orElse(null),
-                    auditedKeys.findFirstDuplicate(firstPosition, entries)));
+                    isIndexed ? null : auditedKeys.findFirstDuplicate(firstPosition, entries)));
     queuedChunks.add(
         CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new))
             .thenCombine(

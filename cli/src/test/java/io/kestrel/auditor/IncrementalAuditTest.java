@@ -100,6 +100,21 @@ class IncrementalAuditTest {
   }
 
   @Test
+  void continuesAnAuditThatEndedAtTheEndOfARun() throws IOException {
+    while (ledger.entries.size() < 2 * RUN_ENTRY_COUNT) {
+      ledger.addTransfers(Math.min(1000, 2 * RUN_ENTRY_COUNT - ledger.entries.size()));
+    }
+    assertThat(ledger.entries).hasSize(2 * RUN_ENTRY_COUNT);
+    assertThat(writeAndAudit().output()).contains("Audit passed");
+
+    assertFinding(
+        other -> other.addRequest(new long[] {7}, SampleLedger.TIMESTAMP_MILLIS),
+        "also at position=10");
+    ledger.addTransfers(1);
+    assertThat(writeAndAudit().output()).contains("Audit passed");
+  }
+
+  @Test
   void damagedRunNeverMakesAnIdNew() throws IOException {
     ledger.addRequest(new long[] {7}, SampleLedger.TIMESTAMP_MILLIS);
     Path run = findFile(directory.resolve("state"), ".run");
