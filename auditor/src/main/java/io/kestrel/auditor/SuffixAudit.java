@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,17 +60,7 @@ public final class SuffixAudit {
   public SuffixAudit(Genesis genesis, Snapshot trusted) {
     signing = new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId());
     firstPosition = trusted.frontier().getSize();
-    replayer =
-        EntryReplayer.startFromState(
-            genesis,
-            Ed25519.INSTANCE,
-            trusted.ledgerState(),
-            trusted.point().networkTimeMillis(),
-            trusted.point().chains().stream()
-                .collect(
-                    Collectors.toMap(
-                        chain -> chain.header().clusterId(),
-                        chain -> chain.header().timestampMillis())));
+    replayer = trusted.createReplayer(genesis, Ed25519.INSTANCE);
   }
 
   /** Returns the state after the entries so far. */

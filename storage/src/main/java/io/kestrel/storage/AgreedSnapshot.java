@@ -11,6 +11,7 @@ import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.receipt.AdditionStatement;
 import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.storage.disk.Directory;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -38,6 +39,7 @@ public final class AgreedSnapshot {
     List<Path> disks =
         directories.stream()
             .filter(directory -> !RecoverySource.scanEpochKeys(directory).isEmpty())
+            .filter(directory -> RecoverySource.findSnapshots(directory) != null)
             .toList();
     NavigableSet<Long> sequences = new TreeSet<>();
     disks.forEach(disk -> sequences.addAll(openSnapshots(disk).listSequences()));
@@ -83,7 +85,7 @@ public final class AgreedSnapshot {
             .sorted(Comparator.comparingInt(addition -> addition.statement().getAddedClusterId()))
             .forEach(addition -> followAddition(proofs, addition, proved));
         proved.replaceAll((_, known) -> proofs.followProofs(known, Long.MAX_VALUE, _ -> {}));
-      } catch (DecodeException | VerificationException _) {
+      } catch (DecodeException | VerificationException | UncheckedIOException _) {
         // Another disk may have intact proofs. Without any, the caller audits from the genesis.
       }
     }

@@ -1,5 +1,8 @@
 package io.kestrel.storage;
 
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.ledger.EntryReplayer;
 import io.kestrel.protocol.VerificationException;
@@ -13,17 +16,28 @@ import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.storage.archive.ArchiveScanner;
+import io.kestrel.storage.disk.ByteRangeSource;
+import io.kestrel.storage.disk.Directory;
+import io.kestrel.storage.disk.DiskFile;
+import io.kestrel.storage.disk.FileReplacement;
 import io.kestrel.storage.disk.FileSystemDirectory;
 import io.kestrel.storage.disk.StorageThreads;
+import io.kestrel.storage.entries.IntactBlockScanner;
 import io.kestrel.storage.entries.SegmentStore;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Writes a backup from an archive alone, for a network that has lost every disk and backup. */
 public final class ArchiveExtraction {
+  private static final int COPY_CHUNK_BYTES = 1 << 20;
+
   private final Genesis genesis;
+  private final NavigableMap<Long, List<String>> namesByIndex;
   private final ArchiveScanner scanner;
   private final MerkleFrontier frontier = new MerkleFrontier();
   private final Map<Long, Hash> rootsBySize = new HashMap<>();
@@ -37,6 +51,7 @@ public final class ArchiveExtraction {
   public ArchiveExtraction(Genesis genesis, ArchiveScanner scanner) {
     this.genesis = genesis;
     this.scanner = scanner;
+    namesByIndex = scanner.listSegments();
     EntryReplayer replayer = new EntryReplayer(genesis, Ed25519.INSTANCE);
     scanner.scanEntries(
         bytes -> {
@@ -62,12 +77,77 @@ public final class ArchiveExtraction {
     return certifiedSize;
   }
 
-  public void writeBackup(Path target) {
+  /** Returns whether the archive lists no segment. */
+  public boolean isEmpty() {
+    return namesByIndex.isEmpty();
+  }
+
+  /**
+   * Writes the backup, and returns a description of each gap in the archive. The objects from the
+   * first gap on become segment files beyond the backup's snapshot, for a recovery to join with
+   * other sources.
+   */
+  public List<String> writeBackup(Path target) {
     FileSystemDirectory root = FileSystemDirectory.create(target);
     new DataLabel(genesis.getNetworkId(), null, null).writeTo(root);
+    Snapshot snapshot = writePrefix(root);
+    long firstGapIndex = frontier.getSize() >>> scanner.layout().segmentLevel();
+    List<String> gaps =
+        namesByIndex.ceilingKey(firstGapIndex) == null
+            ? List.of()
+            : copyObjects(
+                size >>> scanner.layout().segmentLevel(),
+                root.openSubdirectory(DirectoryStorage.ENTRIES_DIRECTORY));
+    new FileSnapshotStore(root.openSubdirectory(DirectoryStorage.SNAPSHOTS_DIRECTORY))
+        .write(snapshot.sequence(), snapshot.toBytes());
+    return gaps;
+  }
+
+  private List<String> copyObjects(long firstIndex, Directory entries) {
+    List<String> gaps = new ArrayList<>();
+    long expectedIndex = firstIndex;
+    for (long index : namesByIndex.tailMap(firstIndex).keySet()) {
+      if (index > expectedIndex) {
+        gaps.add(
+            "segment-%d%s is missing"
+                .formatted(
+                    expectedIndex, index > expectedIndex + 1 ? " to segment-" + (index - 1) : ""));
+      }
+      expectedIndex = index + 1;
+      List<String> names = requireNonNull(namesByIndex.get(index));
+      ByteRangeSource intact = scanner.findIntactObject(index, names);
+      if (intact == null) {
+        gaps.add(String.join(" and ", names) + " is damaged or unreadable");
+      }
+      FileReplacement.replaceFile(
+          entries,
+          IntactBlockScanner.formatFileName(scanner.layout().getSegmentRange(index)),
+          "incomplete",
+          file -> {
+            try {
+              copyObject(intact != null ? intact : scanner.openObject(names.getFirst()), file);
+            } catch (ArchiveUnavailableException | VerificationException exception) {
+              // A truncated copy of a damaged object still shows that its entries existed.
+              if (intact != null) {
+                throw exception;
+              }
+            }
+          });
+    }
+    return gaps;
+  }
+
+  private static void copyObject(ByteRangeSource object, DiskFile file) {
+    long sizeBytes = object.getSize();
+    for (long offset = 0; offset < sizeBytes; offset += COPY_CHUNK_BYTES) {
+      byte[] chunk = object.read(offset, (int) Math.min(COPY_CHUNK_BYTES, sizeBytes - offset));
+      file.write(offset, chunk, chunk.length);
+    }
+  }
+
+  private Snapshot writePrefix(Directory root) {
     EntryReplayer replayer = new EntryReplayer(genesis, Ed25519.INSTANCE);
     AtomicLong timestampMillis = new AtomicLong();
-    Snapshot snapshot;
     try (SegmentStore entries =
         new SegmentStore(
             root.openSubdirectory(DirectoryStorage.ENTRIES_DIRECTORY),
@@ -82,14 +162,13 @@ public final class ArchiveExtraction {
               entries.append(bytes, 0, bytes.length);
             }
           });
-      snapshot =
-          Snapshot.createWithoutChains(
-              timestampMillis.get(),
-              entries.copyFrontier(),
-              replayer.getLedger().captureSnapshot());
+      if (entries.getSize() < size) {
+        throw new ArchiveUnavailableException(
+            "the object with position=%d has become unreadable".formatted(entries.getSize()), null);
+      }
+      return Snapshot.createWithoutChains(
+          timestampMillis.get(), entries.copyFrontier(), replayer.getLedger().captureSnapshot());
     }
-    new FileSnapshotStore(root.openSubdirectory(DirectoryStorage.SNAPSHOTS_DIRECTORY))
-        .write(snapshot.sequence(), snapshot.toBytes());
   }
 
   /** The replay has verified the record's signatures. */

@@ -130,6 +130,16 @@ final class FileSnapshotStore implements SnapshotStore {
     return FileNames.formatName(sequence, CERTIFICATE_SUFFIX);
   }
 
+  List<Long> listCertifiedSequences() {
+    return FileNames.listNumbers(directory, CERTIFICATE_SUFFIX);
+  }
+
+  /** Returns the encoded certificate, or null if it is absent or damaged. */
+  @Nullable ByteReader readCertificate(long sequence) {
+    byte[] frame = directory.readFile(getCertificateName(sequence));
+    return frame == null ? null : Frames.decode(frame, 0, sequence);
+  }
+
   /** Durably deletes every snapshot and certificate but those of {@code sequence}. */
   void retainSnapshot(long sequence) {
     listSequences().stream()
@@ -141,7 +151,7 @@ final class FileSnapshotStore implements SnapshotStore {
   }
 
   private void deleteCertificates(LongPredicate isSelected) {
-    FileNames.listNumbers(directory, CERTIFICATE_SUFFIX).stream()
+    listCertifiedSequences().stream()
         .filter(isSelected::test)
         .map(FileSnapshotStore::getCertificateName)
         .forEach(directory::delete);

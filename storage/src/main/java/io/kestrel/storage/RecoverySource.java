@@ -1,57 +1,62 @@
 package io.kestrel.storage;
 
 import io.kestrel.core.replica.OfflineExecution;
-import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.core.store.PositionRange;
-import io.kestrel.core.store.WriteAheadLog;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.core.sync.snapshot.SnapshotCertificate;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.Vote;
+import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.file.InvalidFileException;
 import io.kestrel.protocol.genesis.Genesis;
-import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.TreeHead;
+import io.kestrel.protocol.receipt.Certified;
+import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.storage.disk.BadSectorDirectory;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.FileSystemDirectory;
+import io.kestrel.storage.entries.IntactBlockScanner;
 import io.kestrel.storage.entries.SegmentCopier;
 import io.kestrel.storage.entries.SegmentScanner;
-import io.kestrel.storage.entries.SegmentTasks;
 import io.kestrel.storage.log.LogRecovery;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A surviving data directory, backup or archive, with the entries that its log commits. It is only
- * read, and nothing in it is verified beyond checksums.
+ * A surviving data directory, backup or archive, with the entries that its log commits or its
+ * segment files hold. It is only read, and nothing in it is verified beyond checksums.
  */
 public final class RecoverySource {
   private final Path directory;
+  private final Genesis genesis;
+  private final long snapshotSequence;
   private final TreeHead snapshotHead;
   private final TreeHead head;
   private final @Nullable SnapshotCertificate certificate;
-  private final List<byte[]> loggedEntries = new ArrayList<>();
+  private final ExecutedLog log;
+  private final IntactBlockScanner blocks;
+  private final long storedEnd;
+  private final boolean hasDamagedLog;
+  private final List<String> damagedFiles = new ArrayList<>();
+  private final List<Certified<Checkpoint>> laterCheckpoints = new ArrayList<>();
+  private @Nullable List<ExecutedLog> earlierLogs;
 
   /** A voter's last commit vote, and the epoch keys that identify the voter. */
   public record StoredLock(Vote vote, Set<PublicKey> epochKeys) {}
 
   /**
-   * Reads the newest snapshot of {@code directory}, and executes its log from there.
+   * Reads the newest intact snapshot of {@code directory}, executes its log from there, and
+   * continues with its stored entries.
    *
    * @param locks of all sources; a quorum of them replaces a batch's certificate
    * @param certifiedHeads prove cuts that the log holds without the proof of their commit
@@ -60,110 +65,126 @@ public final class RecoverySource {
       Path directory, Genesis genesis, List<StoredLock> locks, Set<TreeHead> certifiedHeads)
       throws IOException {
     this.directory = directory;
-
-    if (!FileStorage.isDataDirectory(directory)) {
+    this.genesis = genesis;
+    if (!FileStorage.isDataDirectory(directory) && !FileStorage.hasLog(directory)) {
       throw new InvalidFileException(
           directory, "holds no ledger, expected a replica's data_directory or a backup");
     }
     new DataOwnership(directory).requireNetwork(genesis.getNetworkId());
-    Backup backup = FileStorage.awaitsFirstSnapshot(directory) ? null : Backup.open(directory);
-    Snapshot snapshot = backup == null ? null : backup.getSnapshot();
-    certificate = backup == null ? null : backup.findCertificate();
-    MerkleFrontier frontier = snapshot == null ? new MerkleFrontier() : snapshot.frontier().copy();
-    snapshotHead = frontier.getTreeHead();
-    int committedCount = 0;
-    if (FileStorage.hasLog(directory)
-        && (snapshot == null || snapshot.sequence() != Snapshot.BACKUP_SEQUENCE)) {
-      committedCount = executeLog(genesis, snapshot, locks);
-    }
-    loggedEntries.subList(0, committedCount).forEach(frontier::append);
-    TreeHead committed = frontier.getTreeHead();
-    for (byte[] entry : loggedEntries.subList(committedCount, loggedEntries.size())) {
-      frontier.append(entry);
-      committed =
-          certifiedHeads.contains(frontier.getTreeHead()) ? frontier.getTreeHead() : committed;
-    }
-    head = committed;
+    Snapshot snapshot = readSnapshot();
+    snapshotSequence = snapshot == null ? -1 : snapshot.sequence();
+    snapshotHead = (snapshot == null ? new MerkleFrontier() : snapshot.frontier()).getTreeHead();
+    certificate = readCertificates();
+    log = ExecutedLog.executeLog(directory, genesis, snapshot, locks, certifiedHeads);
+    hasDamagedLog =
+        FileStorage.hasLog(directory)
+            ? !LogRecovery.scanRecords(
+                openSubdirectory(directory, DirectoryStorage.LOG_DIRECTORY), (_, _) -> {})
+            : snapshotSequence > 1 && !scanEpochKeys(directory).isEmpty();
+    blocks =
+        FileStorage.isDataDirectory(directory)
+            ? new IntactBlockScanner(new BadSectorDirectory(FileStorage.openEntries(directory)))
+            : new IntactBlockScanner(new FileSystemDirectory(directory));
+    storedEnd = blocks.findEnd();
+    head = new SurvivingEntries(listCopies()).extendHead(genesis, snapshot, log.head(), storedEnd);
   }
 
   /** Returns null unless {@code directory} is a disk that has voted. */
   public static @Nullable StoredLock findLock(Path directory) {
     Vote vote =
         FileStorage.hasLog(directory)
-            ? OfflineExecution.findLockedVote(createLogScanner(directory))
+            ? OfflineExecution.findLockedVote(ExecutedLog.createLogScanner(directory))
             : null;
     return vote == null ? null : new StoredLock(vote, scanEpochKeys(directory));
   }
 
-  private static boolean isLockedByQuorum(
-      Vote vote, Configuration configuration, List<StoredLock> locks) {
-    Set<PublicKey> keys =
-        locks.stream()
-            .filter(lock -> lock.vote().equals(vote))
-            .flatMap(lock -> lock.epochKeys().stream())
-            .collect(Collectors.toSet());
-    return configuration.voters().stream()
-            .filter(voter -> keys.contains(voter.signingKey()))
-            .count()
-        >= configuration.getQuorumSize();
+  /** Returns the newest intact snapshot, or null. It is not kept, since it can be large. */
+  @Nullable Snapshot readSnapshot() {
+    Backup backup = Backup.find(directory);
+    return backup == null ? null : backup.getSnapshot();
   }
 
-  private static Consumer<WriteAheadLog.RecordVisitor> createLogScanner(Path directory) {
-    return visitor ->
-        LogRecovery.scanRecords(
-            openSubdirectory(directory, DirectoryStorage.LOG_DIRECTORY), visitor);
-  }
-
-  /** Fills {@link #loggedEntries}, and returns how many of them are known to be committed. */
-  private int executeLog(Genesis genesis, @Nullable Snapshot snapshot, List<StoredLock> locks)
-      throws IOException {
-    FileSystemDirectory proofDirectory =
-        new FileSystemDirectory(Files.createTempDirectory("kestrel-recover-"));
-    try (FileProofStore proofs = new FileProofStore(proofDirectory)) {
-      OfflineExecution execution =
-          new OfflineExecution(
-              genesis,
-              Ed25519.INSTANCE,
-              snapshot,
-              createLogScanner(directory),
-              proofs,
-              (buffer, offset, length) ->
-                  loggedEntries.add(Arrays.copyOfRange(buffer, offset, offset + length)));
-      for (StoredLock lock : locks) {
-        execution.executeProposal(
-            lock.vote(), voters -> isLockedByQuorum(lock.vote(), voters, locks));
-      }
-      int committedCount = loggedEntries.size();
-      locks.forEach(lock -> execution.executeProposal(lock.vote(), _ -> true));
-      execution.executeAcceptedCuts();
-      return committedCount;
-    } finally {
-      proofDirectory.listFiles("").forEach(proofDirectory::delete);
-      Files.delete(proofDirectory.path());
+  /** Returns the certificate of the snapshot in use, and records the files after that snapshot. */
+  private @Nullable SnapshotCertificate readCertificates() {
+    FileSnapshotStore snapshots = findSnapshots(directory);
+    if (snapshots == null) {
+      return null;
     }
+    snapshots.listSequences().stream()
+        .filter(sequence -> sequence > snapshotSequence)
+        .forEach(sequence -> addDamagedFile(FileSnapshotStore.getFileName(sequence)));
+    SnapshotCertificate own = null;
+    for (long sequence : snapshots.listCertifiedSequences()) {
+      ByteReader body = sequence < snapshotSequence ? null : snapshots.readCertificate(sequence);
+      if (body != null && sequence == snapshotSequence) {
+        own = SnapshotCertificate.decode(body);
+      } else if (body != null) {
+        laterCheckpoints.add(SnapshotCertificate.decode(body).checkpoint());
+      } else if (sequence >= snapshotSequence) {
+        addDamagedFile(FileSnapshotStore.getCertificateName(sequence));
+      }
+    }
+    return own;
+  }
+
+  private void addDamagedFile(String name) {
+    damagedFiles.add(directory.resolve(DirectoryStorage.SNAPSHOTS_DIRECTORY, name).toString());
+  }
+
+  static @Nullable FileSnapshotStore findSnapshots(Path directory) {
+    return Files.isDirectory(directory.resolve(DirectoryStorage.SNAPSHOTS_DIRECTORY))
+        ? new FileSnapshotStore(openSubdirectory(directory, DirectoryStorage.SNAPSHOTS_DIRECTORY))
+        : null;
   }
 
   public String getName() {
     return directory.toString();
   }
 
+  Path getDirectory() {
+    return directory;
+  }
+
+  /** Returns whether the log lacks records that were synced, or does not continue the snapshot. */
   public boolean hasDamagedLog() {
-    return FileStorage.hasLog(directory)
-        && !LogRecovery.scanRecords(
-            openSubdirectory(directory, DirectoryStorage.LOG_DIRECTORY), (_, _) -> {});
+    return hasDamagedLog || log.hasGap();
+  }
+
+  /** Returns whether the directory has a log with every record that was synced. */
+  boolean hasIntactLog() {
+    return !hasDamagedLog && FileStorage.hasLog(directory);
+  }
+
+  /** Returns the snapshots and certificates that would be in use if they were intact. */
+  public List<String> listDamagedFiles() {
+    return damagedFiles;
+  }
+
+  /** Returns the unverified checkpoints of newer snapshots, which are damaged or missing. */
+  public List<Certified<Checkpoint>> listLaterCheckpoints() {
+    return laterCheckpoints;
   }
 
   public @Nullable SnapshotCertificate findCertificate() {
     return certificate;
   }
 
+  long getSnapshotSequence() {
+    return snapshotSequence;
+  }
+
   public TreeHead getSnapshotHead() {
     return snapshotHead;
   }
 
-  /** Returns the head after the last cut that the log commits. */
+  /** Returns the head after the last whole request that the log commits or the files hold. */
   public TreeHead getHead() {
     return head;
+  }
+
+  /** Returns the largest size that the segment files show, which damage can put beyond the head. */
+  public long getStoredEnd() {
+    return storedEnd;
   }
 
   /** Returns the epoch keys whose private keys the directory holds. They identify its voter. */
@@ -178,68 +199,34 @@ public final class RecoverySource {
         : Set.of();
   }
 
-  /**
-   * Reads each segment from the first of {@code sources} that has it intact. The first source has
-   * all positions, and the caller compares the entries with its roots.
-   */
-  public static SegmentScanner.RangeScanner combineEntries(List<RecoverySource> sources) {
-    List<SegmentScanner.RangeScanner> scanners =
-        sources.stream().map(RecoverySource::openEntries).toList();
-    return (range, visitor) -> {
-      for (PositionRange segment : SegmentTasks.splitRange(range)) {
-        long position = segment.start();
-        for (byte[] entry : readSegment(sources, scanners, segment)) {
-          visitor.visitEntry(position++, entry);
-        }
-      }
-    };
-  }
-
-  private static List<byte[]> readSegment(
-      List<RecoverySource> sources,
-      List<SegmentScanner.RangeScanner> scanners,
-      PositionRange segment) {
-    List<byte[]> entries = new ArrayList<>();
-    String archiveProblem = "";
-    for (int index = 0; index < sources.size(); index++) {
-      long start = segment.start() + entries.size();
-      long end = Math.min(segment.end(), sources.get(index).head.size());
-      try {
-        if (start < end) {
-          scanners
-              .get(index)
-              .scanRange(new PositionRange(start, end), (_, entry) -> entries.add(entry));
-        }
-      } catch (ArchiveUnavailableException exception) {
-        archiveProblem = "; " + exception.getMessage();
-      } catch (DecodeException | VerificationException | UncheckedIOException _) {
-        // The next source continues after the intact entries.
-      }
-    }
-    if (segment.start() + entries.size() < segment.end()) {
-      throw new VerificationException(
-          "no source has an intact entry at position=%d; add a disk or a backup that has it%s"
-              .formatted(segment.start() + entries.size(), archiveProblem));
-    }
-    return entries;
-  }
-
-  /** Returns the entries below the head: the stored ones, and then those of the log. */
+  /** Returns the entries below the head. */
   public SegmentScanner.RangeScanner openEntries() {
-    SegmentScanner.RangeScanner stored =
-        SegmentScanner.createRangeScanner(FileStorage.openEntries(directory));
-    long storedSize = snapshotHead.size();
-    return (range, visitor) -> {
-      if (range.start() < storedSize) {
-        stored.scanRange(
-            new PositionRange(range.start(), Math.min(range.end(), storedSize)), visitor);
+    return new SurvivingEntries(listCopies());
+  }
+
+  List<SurvivingEntries.Copy> listCopies() {
+    return List.of(log, blocks::visitEntries);
+  }
+
+  /** Visits the entries of {@code range} that the log has before the newest snapshot. */
+  synchronized void visitEarlierLoggedEntries(
+      PositionRange range, SegmentScanner.EntryVisitor visitor) {
+    if (earlierLogs == null) {
+      earlierLogs = new ArrayList<>();
+      FileSnapshotStore snapshots = findSnapshots(directory);
+      if (snapshots != null && FileStorage.hasLog(directory)) {
+        earlierLogs.add(ExecutedLog.executeLog(directory, genesis, null, List.of(), Set.of()));
+        for (long sequence : snapshots.listSequences()) {
+          byte[] bytes = sequence < snapshotSequence ? snapshots.read(sequence) : null;
+          if (bytes != null) {
+            earlierLogs.add(
+                ExecutedLog.executeLog(
+                    directory, genesis, Snapshot.fromBytes(bytes), List.of(), Set.of()));
+          }
+        }
       }
-      for (long position = Math.max(range.start(), storedSize);
-          position < range.end();
-          position++) {
-        visitor.visitEntry(position, loggedEntries.get(Math.toIntExact(position - storedSize)));
-      }
-    };
+    }
+    earlierLogs.forEach(earlier -> earlier.visitEntries(range, visitor));
   }
 
   /**

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * binary form, so comments and layout do not affect it; the file repeats it to expose an edit.
  */
 public final class GenesisFile {
+  /** The table of a proposed recovery with hints for its signers. It is no part of the genesis. */
+  public static final String OLD_NETWORK_KEY = "old_network";
+
   private GenesisFile() {}
 
   /** Reads a genesis, or throws {@link InputException} with the file and the key at fault. */
@@ -73,7 +76,7 @@ public final class GenesisFile {
       keys.add("rules_version");
     }
     if (hasRecovery) {
-      keys.add("recovery");
+      keys.addAll(List.of("recovery", OLD_NETWORK_KEY));
     }
     root.requireKeysAmong(keys);
     try {

@@ -14,6 +14,7 @@ import io.kestrel.storage.archive.ObjectStores;
 import io.kestrel.storage.entries.SegmentLayout;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -61,10 +62,16 @@ final class ExtractCommand implements Callable<Integer> {
             new ObjectStores(credentialsFile).openStore(location), SegmentLayout.DEFAULT);
     try {
       ArchiveExtraction extraction = new ArchiveExtraction(genesis.readGenesis(), scanner);
-      if (extraction.getSize() == 0) {
-        throw new CommandFailure(location + " has no intact first segment");
+      if (extraction.isEmpty()) {
+        throw new CommandFailure(location + " has no segment");
       }
-      extraction.writeBackup(outputDirectory);
+      List<String> gaps = extraction.writeBackup(outputDirectory);
+      if (!gaps.isEmpty()) {
+        throw new CommandFailure(
+            "%s has gaps:\n  %s\nWrote %d entries, and the intact blocks after them, to %s. Pass it to 'kestrel recover inspect' with a disk, a backup or another extracted archive that fills the gaps."
+                .formatted(
+                    location, String.join("\n  ", gaps), extraction.getSize(), outputDirectory));
+      }
       output.print(
           new Result(outputDirectory, extraction.getSize(), extraction.getCertifiedSize()),
           "Wrote %d entries to %s. Voters have signed the root of the first %d."

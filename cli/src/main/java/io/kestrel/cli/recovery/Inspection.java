@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     on
  * @param longest the ledger after those entries
  * @param proved the longest prefix for which f + 1 voters of one region vouch, or null
+ * @param lossEvidence what shows, or may hide, entries after those of {@code longest}
  */
 record Inspection(
     List<SourceRow> sources,
@@ -26,7 +28,9 @@ record Inspection(
     @Nullable Snapshot proved,
     long firstReplayedPosition,
     List<ReceiptRow> receipts,
-    List<String> damagedLogs) {
+    List<String> damagedLogs,
+    List<String> damagedFiles,
+    List<String> lossEvidence) {
   /** {@code voter} is null for a backup, and for a disk without a current voter's epoch key. */
   record SourceRow(
       String source,
@@ -35,8 +39,8 @@ record Inspection(
       long snapshotSize,
       long size) {}
 
-  /** A receipt whose entries end before {@code endPosition}. */
-  record ReceiptRow(Path file, long endPosition) {}
+  /** A receipt whose entries end before {@code endPosition}, with its checkpoint's size. */
+  record ReceiptRow(Path file, long endPosition, long certifiedSize) {}
 
   /** The output of a command that keeps {@code size} entries. */
   record Report(
@@ -49,7 +53,9 @@ record Inspection(
       long survivingSize,
       List<String> regionsWithoutDisk,
       List<Path> lostReceipts,
-      List<String> damagedLogs) {
+      List<String> damagedLogs,
+      List<String> damagedFiles,
+      List<String> lossEvidence) {
     String formatText() {
       Table table = new Table("SOURCE", "VOTER", "SNAPSHOT SIZE", "SIZE WITH LOG");
       sources.forEach(
@@ -78,14 +84,20 @@ record Inspection(
         text.append(
             "\nA disk of %s may hold more.".formatted(String.join(" or ", regionsWithoutDisk)));
       }
-      damagedLogs.forEach(
-          name ->
-              text.append(
-                  "\nWarning: the log of %s is damaged, so it may have held further entries."
-                      .formatted(name)));
+      Stream.of(
+              damagedFiles.stream().map(file -> file + " is damaged, and was not used"),
+              damagedLogs.stream().map(Inspection::describeDamagedLog),
+              lossEvidence.stream())
+          .flatMap(warnings -> warnings)
+          .distinct()
+          .forEach(warning -> text.append("\nWarning: ").append(warning).append('.'));
       lostReceipts.forEach(file -> text.append("\nLost receipt: ").append(file));
       return text.toString();
     }
+  }
+
+  static String describeDamagedLog(String sourceName) {
+    return "the log of %s is damaged, so it may have held further entries".formatted(sourceName);
   }
 
   long getProvedSize() {
@@ -111,6 +123,8 @@ record Inspection(
             .filter(receipt -> receipt.endPosition() > size)
             .map(ReceiptRow::file)
             .toList(),
-        damagedLogs);
+        damagedLogs,
+        damagedFiles,
+        lossEvidence);
   }
 }

@@ -7,19 +7,14 @@ import io.kestrel.client.Signer;
 import io.kestrel.client.Verified;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.ErrorCodes;
-import io.kestrel.ledger.ClusterState;
-import io.kestrel.ledger.ClusterStatus;
-import io.kestrel.ledger.LedgerSnapshot;
 import io.kestrel.protocol.api.ErrorCode;
-import io.kestrel.protocol.genesis.Genesis;
-import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.receipt.Checkpoint;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -30,52 +25,61 @@ final class OldNetworkCheck {
 
   private OldNetworkCheck() {}
 
+  private record Answer(String region, boolean isSigned, Optional<String> objection) {}
+
   /**
-   * Asks the regions of {@code genesis} and of {@code state} for a current read, which needs a
-   * quorum's signatures on a new nonce.
+   * Asks each region of {@code contacts} for a current read, which needs a quorum's signatures on a
+   * new nonce.
    *
-   * @param state the recovered state, or null if the caller has only the genesis
    * @param signer an operator of the old network
+   * @return the regions of which no quorum answered
    */
-  static void requireNoCommits(
-      Genesis genesis, @Nullable LedgerSnapshot state, List<String> seedAddresses, Signer signer) {
-    Map<String, Configuration> configurationsByRegion = new LinkedHashMap<>();
-    for (Configuration first : genesis.getConfigurations()) {
-      configurationsByRegion.put(genesis.getClusters().get(first.clusterId()).name(), first);
-    }
-    for (ClusterState cluster : state == null ? List.<ClusterState>of() : state.getClusters()) {
-      if (cluster.getStatus() == ClusterStatus.ACTIVE) {
-        configurationsByRegion.put(cluster.getName(), cluster.getConfiguration());
-      }
-    }
+  static List<String> requireNoCommits(OldNetworkContacts contacts, Signer signer) {
     List<RegionConnection> connections = new ArrayList<>();
-    Map<String, CompletableFuture<Optional<String>>> answersByRegion = new LinkedHashMap<>();
+    List<CompletableFuture<Answer>> answers = new ArrayList<>();
     try {
-      configurationsByRegion.forEach(
-          (region, configuration) -> {
-            RegionConnection connection =
-                RegionConnection.builder(genesis, region)
-                    .pinnedConfiguration(configuration)
-                    .seedAddresses(seedAddresses)
-                    .settings(ClientSettings.DEFAULT.withTimeout(TIMEOUT))
-                    .open();
-            connections.add(connection);
-            answersByRegion.put(
-                region,
-                connection
-                    .openOperator(signer)
-                    .getDrainedLedgerHead()
-                    .handle((head, failure) -> findObjection(region, head, failure)));
-          });
-      for (CompletableFuture<Optional<String>> answer : answersByRegion.values()) {
-        Optional<String> objection = answer.join();
-        if (objection.isPresent()) {
-          throw new CommandFailure(objection.get());
+      for (OldNetworkContacts.Region region : contacts.listRegions()) {
+        RegionConnection connection =
+            RegionConnection.builder(contacts.getGenesis(), region.name())
+                .pinnedConfiguration(region.configuration())
+                .seedAddresses(contacts.listAddresses())
+                .settings(ClientSettings.DEFAULT.withTimeout(TIMEOUT))
+                .open();
+        connections.add(connection);
+        answers.add(
+            connection
+                .openOperator(signer)
+                .getDrainedLedgerHead()
+                .handle(
+                    (head, failure) ->
+                        new Answer(
+                            region.name(),
+                            head != null,
+                            findObjection(region.name(), head, failure))));
+      }
+      Set<String> silentRegions = new LinkedHashSet<>();
+      contacts.listRegions().forEach(region -> silentRegions.add(region.name()));
+      for (CompletableFuture<Answer> future : answers) {
+        Answer answer = future.join();
+        if (answer.objection().isPresent()) {
+          throw new CommandFailure(answer.objection().get());
+        }
+        if (answer.isSigned()) {
+          silentRegions.remove(answer.region());
         }
       }
+      return List.copyOf(silentRegions);
     } finally {
       connections.forEach(RegionConnection::close);
     }
+  }
+
+  /** Returns a line of output that says what the check could not show, or no text. */
+  static String formatWarning(List<String> silentRegions) {
+    return silentRegions.isEmpty()
+        ? ""
+        : "Warning: no quorum of region=%s answered at any known address. That does not show that the old network has stopped; make sure that it has.\n"
+            .formatted(String.join(" or ", silentRegions));
   }
 
   private static Optional<String> findObjection(

@@ -25,11 +25,13 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.genesis.Recovery;
 import io.kestrel.protocol.membership.Voter;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.receipt.ReceiptFile;
+import io.kestrel.storage.JoinedLedger;
 import io.kestrel.storage.RecoverySource;
 import io.kestrel.storage.entries.SegmentScanner.RangeScanner;
 import io.kestrel.storage.entries.SegmentTasks;
@@ -42,6 +44,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -57,10 +60,11 @@ import org.jspecify.annotations.Nullable;
  * Finds the longest surviving ledger, and the prefix of it that is proved.
  *
  * <ol>
- *   <li>Each source executes its own log, and so claims a head.
- *   <li>The longest source is audited: from a snapshot on which f + 1 voters agree, or else from
- *       the genesis. Its earlier entries must have that root, and every other claim must be a
- *       prefix of it. If a checkpoint certifies all its entries, they are only replayed.
+ *   <li>Each source executes its own log, continues with its stored entries, and so claims a head.
+ *   <li>The longest ledger that they yield together is audited: from a snapshot on which f + 1
+ *       voters agree, or else from the genesis. Its earlier entries must have that root, and every
+ *       other claim must be a prefix of it. If a checkpoint certifies all its entries, they are
+ *       only replayed.
  *   <li>A prefix is proved by a certified checkpoint, or by the disks of f + 1 voters of one region
  *       that reach it. A disk counts for a voter only if it holds that voter's private epoch key.
  * </ol>
@@ -68,6 +72,8 @@ import org.jspecify.annotations.Nullable;
 final class PrefixProver {
   /** What a {@link SuffixAudit} may take per entry, with a margin for the collector. */
   private static final int HEAP_BYTES_PER_SUFFIX_ENTRY = 1024;
+
+  private static final String RECEIPT_DESCRIPTION = "a valid receipt";
 
   /**
    * The trees of one segment's first entries, by their end, and the receipts that it contradicts.
@@ -93,18 +99,25 @@ final class PrefixProver {
       new PriorityQueue<>(Comparator.comparingLong(claim -> claim.head().size()));
   private final Map<Long, ClaimedEntry> claimedEntriesByPosition = new HashMap<>();
   private final List<Inspection.ReceiptRow> receipts = new ArrayList<>();
-  private final List<String> damagedLogs = new ArrayList<>();
+
+  /** The receipts whose signers only the audit can supply. */
+  private final Map<Path, ReceiptFile> unverifiedReceipts = new LinkedHashMap<>();
+
+  private final List<Path> directories;
+  private final CheckpointVerifier verifier;
   private final MerkleFrontier frontier = new MerkleFrontier();
 
   /** The audited state at the size of each claim. */
   private final NavigableMap<Long, Snapshot> snapshotsBySize = new TreeMap<>();
 
-  private @Nullable RecoverySource longest;
+  private @Nullable JoinedLedger longest;
   private long certifiedSize;
   private long agreedSize;
 
-  PrefixProver(Genesis genesis) {
+  PrefixProver(Genesis genesis, List<Path> directories) {
     this.genesis = genesis;
+    this.directories = directories;
+    verifier = new CheckpointVerifier(genesis, directories, snapshotsBySize.values());
   }
 
   private interface SourceStep {
@@ -112,19 +125,24 @@ final class PrefixProver {
   }
 
   /** Follows every {@link #addReceipt}. */
-  void addDirectories(List<Path> directories) throws IOException {
+  void readDirectories() throws IOException {
     List<RecoverySource.StoredLock> locks = new ArrayList<>();
     for (Path directory : directories) {
       runStep(
           directory.toString(),
           () -> Optional.ofNullable(RecoverySource.findLock(directory)).ifPresent(locks::add));
     }
-    Set<TreeHead> certifiedHeads =
-        claims.stream().filter(Claim::isCertified).map(Claim::head).collect(Collectors.toSet());
+    Set<TreeHead> certifiedHeads = claims.stream().map(Claim::head).collect(Collectors.toSet());
     for (Path directory : directories) {
       runStep(
           directory.toString(),
           () -> addSource(new RecoverySource(directory, genesis, locks, certifiedHeads)));
+    }
+    longest = JoinedLedger.joinSources(genesis, sources, locks, certifiedHeads);
+    addClaim(new Claim(longest.name(), longest.head(), false));
+    Recovery recovery = genesis.findRecovery();
+    if (recovery != null) {
+      addClaim(new Claim("the recovery in the genesis", recovery.prefix(), true));
     }
   }
 
@@ -143,9 +161,6 @@ final class PrefixProver {
   private void addSource(RecoverySource source) {
     sources.add(source);
     String name = source.getName();
-    if (source.hasDamagedLog()) {
-      damagedLogs.add(name);
-    }
     disks.add(
         new Disk(
             name,
@@ -155,30 +170,83 @@ final class PrefixProver {
             source.findCertificate()));
     addClaim(new Claim(name, source.getSnapshotHead(), false));
     addClaim(new Claim(name, source.getHead(), false));
-    if (longest == null || source.getHead().size() > longest.getHead().size()) {
-      longest = source;
-    }
+    source
+        .listLaterCheckpoints()
+        .forEach(later -> addClaim(new Claim(name, later.statement().getTreeHead(), false)));
   }
 
   void addReceipt(Path file) throws IOException {
-    Receipt receipt =
+    ReceiptFile proof =
         ProofFiles.verifyFile(
             file,
-            "a valid, self-contained receipt",
+            RECEIPT_DESCRIPTION,
             ReceiptFile::decode,
-            proof -> {
-              var _ =
-                  proof.verify(
-                      new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId()), genesis);
-              return proof.receipt();
+            decoded -> {
+              try {
+                if (isOfThisNetwork(decoded)) {
+                  verifier.verifyReceipt(decoded);
+                }
+              } catch (CheckpointVerifier.UnknownSignersException _) {
+                unverifiedReceipts.put(file, decoded);
+              }
+              return decoded;
             });
-    addClaim(new Claim(file.toString(), receipt.checkpoint().statement().getTreeHead(), true));
+    if (!isOfThisNetwork(proof)) {
+      // An earlier recovery has decided its entries, and its checkpoint may cover void ones.
+      return;
+    }
+    Receipt receipt = proof.receipt();
+    TreeHead head = receipt.checkpoint().statement().getTreeHead();
+    addClaim(new Claim(file.toString(), head, !unverifiedReceipts.containsKey(file)));
     long position = receipt.range().firstPosition();
     for (byte[] entry : receipt.range().entries()) {
       claimedEntriesByPosition.put(
           position++, new ClaimedEntry(file.toString(), ByteBuffer.wrap(entry)));
     }
-    receipts.add(new Inspection.ReceiptRow(file, position));
+    receipts.add(new Inspection.ReceiptRow(file, position, head.size()));
+  }
+
+  /** Throws {@link VerificationException} if an earlier recovery has voided {@code receipt}. */
+  private boolean isOfThisNetwork(ReceiptFile receipt) {
+    return receipt.selectGenesis(genesis).getNetworkId().equals(genesis.getNetworkId());
+  }
+
+  /** A receipt beyond {@code size} proves nothing, so it needs no known signers. */
+  private void verifyLateReceipt(Path file, ReceiptFile receipt, long size) {
+    long claimedSize = receipt.receipt().checkpoint().statement().size();
+    if (claimedSize <= size) {
+      try {
+        verifier.verifyReceipt(receipt);
+      } catch (VerificationException | CheckpointVerifier.UnknownSignersException exception) {
+        throw new CommandFailure(
+            "%s is not %s: %s".formatted(file, RECEIPT_DESCRIPTION, exception.getMessage()),
+            exception);
+      }
+      certifiedSize = Math.max(certifiedSize, claimedSize);
+    }
+  }
+
+  /** Describes everything that shows, or may hide, entries from position {@code size} on. */
+  private List<String> listLossEvidence(long size) {
+    List<String> evidence = new ArrayList<>();
+    String format = "%s shows entries up to size=%d";
+    for (RecoverySource source : sources) {
+      long end =
+          source.listLaterCheckpoints().stream()
+              .mapToLong(later -> later.statement().size())
+              .reduce(source.getStoredEnd(), Math::max);
+      if (end > size) {
+        evidence.add(format.formatted(source.getName(), end));
+      }
+      if (source.hasDamagedLog() && !requireNonNull(longest).endsAtIntactLog()) {
+        evidence.add(Inspection.describeDamagedLog(source.getName()));
+      }
+    }
+    receipts.stream()
+        .filter(receipt -> receipt.certifiedSize() > size)
+        .forEach(
+            receipt -> evidence.add(format.formatted(receipt.file(), receipt.certifiedSize())));
+    return evidence;
   }
 
   private void addClaim(Claim claim) {
@@ -194,17 +262,18 @@ final class PrefixProver {
   Inspection provePrefix(
       @Nullable Snapshot agreed, boolean isFullAudit, AuditOptions audit, OutputOptions output)
       throws IOException {
-    RecoverySource source = requireNonNull(longest);
-    long size = source.getHead().size();
+    JoinedLedger source = requireNonNull(longest);
+    long size = source.head().size();
     if (size == 0 || !genesis.getGenesisAt(size).getNetworkId().equals(genesis.getNetworkId())) {
       throw new CommandFailure(
-          "no source holds a ledger of this network; pass further disks or backups");
+          Stream.concat(
+                  Stream.of(
+                      "no source holds a ledger of this network; pass further disks or backups"),
+                  listLossEvidence(size).stream())
+              .collect(Collectors.joining("\n  ")));
     }
-    RangeScanner entries;
+    RangeScanner entries = source.entries();
     try {
-      entries =
-          RecoverySource.combineEntries(
-              Stream.concat(Stream.of(source), sources.stream()).distinct().toList());
       if (agreed != null
           && size - agreed.frontier().getSize()
               < Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SUFFIX_ENTRY) {
@@ -229,11 +298,18 @@ final class PrefixProver {
         | VerificationException
         | UncheckedIOException
         | ArchiveUnavailableException exception) {
-      throw createSourceFailure(source.getName(), exception);
+      throw createSourceFailure(source.name(), exception);
     }
     for (Disk disk : disks) {
       runStep(disk.name(), () -> verifyCertificate(disk));
     }
+    unverifiedReceipts.forEach((file, receipt) -> verifyLateReceipt(file, receipt, size));
+    certifiedSize =
+        sources.stream()
+            .flatMap(each -> each.listLaterCheckpoints().stream())
+            .filter(later -> later.statement().size() <= size && verifier.isCertified(later))
+            .mapToLong(later -> later.statement().size())
+            .reduce(certifiedSize, Math::max);
     Snapshot last = snapshotsBySize.lastEntry().getValue();
     List<ClusterState> clusters =
         last.ledgerState().getClusters().stream()
@@ -246,7 +322,18 @@ final class PrefixProver {
             .mapToLong(cluster -> computeVouchedSize(cluster, rows))
             .reduce(certifiedSize, Math::max);
     return new Inspection(
-        rows, entries, last, snapshotsBySize.get(provedSize), agreedSize, receipts, damagedLogs);
+        rows,
+        entries,
+        last,
+        snapshotsBySize.get(provedSize),
+        agreedSize,
+        receipts,
+        sources.stream()
+            .filter(RecoverySource::hasDamagedLog)
+            .map(RecoverySource::getName)
+            .toList(),
+        sources.stream().flatMap(each -> each.listDamagedFiles().stream()).toList(),
+        listLossEvidence(size));
   }
 
   private void addCheckpoints(List<TreeHead> checkpoints, long size) {
@@ -429,7 +516,7 @@ final class PrefixProver {
   }
 
   private CommandFailure createForkFailure(String name, long size) {
-    String audited = requireNonNull(longest).getName();
+    String audited = requireNonNull(longest).name();
     return name.equals(audited)
         ? createSourceFailure(
             name,

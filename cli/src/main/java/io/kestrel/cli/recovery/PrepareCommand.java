@@ -1,5 +1,6 @@
 package io.kestrel.cli.recovery;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.kestrel.client.Signer;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
@@ -12,7 +13,6 @@ import io.kestrel.ledger.ClusterStatus;
 import io.kestrel.ledger.LedgerSnapshot;
 import io.kestrel.protocol.file.AtomicFiles;
 import io.kestrel.protocol.file.DurableDirectories;
-import io.kestrel.protocol.genesis.BootstrapList;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.Recovery;
 import io.kestrel.protocol.genesis.Rules;
@@ -56,6 +56,8 @@ final class PrepareCommand implements Callable<Integer> {
   /** Marks an output directory that this command has created, and may therefore overwrite. */
   private static final String INCOMPLETE_FILE = "proposal.incomplete";
 
+  private record Result(@JsonUnwrapped Inspection.Report report, List<String> silentRegions) {}
+
   enum UnprovedPolicy {
     KEEP,
     DROP
@@ -91,6 +93,11 @@ final class PrepareCommand implements Callable<Integer> {
           "What becomes of surviving entries that are not proved. Required if there are any.")
   private @Nullable UnprovedPolicy unprovedPolicy;
 
+  @Option(
+      names = "--accept-loss",
+      description = "Continue although a source or a receipt shows that later entries existed.")
+  private boolean acceptsLoss;
+
   @Mixin private SourceOptions sources;
   @Mixin private ProfileOptions profileOptions;
   @Mixin private OutputOptions output;
@@ -123,26 +130,28 @@ final class PrepareCommand implements Callable<Integer> {
             List.of(),
             inspection.getProvedSize());
     RecoverCommand.requireOperator(recovery, signer.getPublicKey());
-    OldNetworkCheck.requireNoCommits(
-        previous,
-        state,
-        profile
-            .withMoreSeeds(BootstrapList.readBeside(profile.genesisFile()).listApiAddresses())
-            .seedAddresses(),
-        signer);
+    OldNetworkContacts contacts = new OldNetworkContacts(previous);
+    contacts.addState(inspection.longest().ledgerState());
+    contacts.addState(state);
+    contacts.addProfile(profile);
+    List<String> silentRegions = OldNetworkCheck.requireNoCommits(contacts, signer);
 
     copyLedger(inspection, kept);
     Path proposalFile = outputDirectory.resolve(PROPOSAL_FILE);
     AtomicFiles.replaceFile(
         Files.writeString(
             outputDirectory.resolve(INCOMPLETE_FILE),
-            GenesisFile.formatGenesis(regions.withRecovery(recovery))),
+            GenesisFile.formatGenesis(regions.withRecovery(recovery)) + contacts.formatTable()),
         proposalFile);
     Inspection.Report report = inspection.createReport(kept);
     output.print(
-        report,
-        "%s\n\nWrote %s. Have %d operators run 'kestrel recover sign' on it."
-            .formatted(report.formatText(), proposalFile, recovery.operators().threshold()));
+        new Result(report, silentRegions),
+        "%s\n%s\nWrote %s. Have %d operators run 'kestrel recover sign' on it."
+            .formatted(
+                report.formatText(),
+                OldNetworkCheck.formatWarning(silentRegions),
+                proposalFile,
+                recovery.operators().threshold()));
     return ExitCode.OK;
   }
 
@@ -178,6 +187,12 @@ final class PrepareCommand implements Callable<Integer> {
 
   private Snapshot selectPrefix(Inspection inspection) {
     Snapshot longest = inspection.longest();
+    if (!acceptsLoss && !inspection.lossEvidence().isEmpty()) {
+      throw new CommandFailure(
+          "only %d entries survive, but:\n  %s\nPass a source with the later entries, or --accept-loss to void them."
+              .formatted(
+                  longest.frontier().getSize(), String.join("\n  ", inspection.lossEvidence())));
+    }
     if (unprovedPolicy == UnprovedPolicy.KEEP
         || inspection.getProvedSize() == longest.frontier().getSize()) {
       return longest;

@@ -7,10 +7,10 @@ import io.kestrel.command.GenesisOption;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.ProgressBar;
 import io.kestrel.command.key.KeyLocation;
+import io.kestrel.command.profile.ProfileOptions;
 import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.ledger.Ledger;
-import io.kestrel.ledger.LedgerSnapshot;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.Hash;
@@ -53,7 +53,8 @@ public final class RecoverCommand {
       Hash root,
       int missingSignatureCount,
       @Nullable Path genesisFile,
-      @Nullable Hash networkId) {}
+      @Nullable Hash networkId,
+      List<String> silentRegions) {}
 
   @Command(
       name = "inspect",
@@ -85,6 +86,7 @@ public final class RecoverCommand {
               description =
                   "The key file or PKCS#11 URI of an operator of the old network. Repeatable.")
           List<KeyLocation> keys,
+      @Mixin ProfileOptions profileOptions,
       @Mixin OutputOptions output)
       throws IOException {
     Genesis genesis = GenesisFile.readUnverified(file);
@@ -100,16 +102,26 @@ public final class RecoverCommand {
       }
     }
     int missingCount = countMissingSignatures(file, genesis);
-    if (missingCount == 0) {
-      OldNetworkCheck.requireNoCommits(
-          recovery.previous(), findState(file), List.of(), keys.getFirst().openSigner());
+    OldNetworkContacts contacts = new OldNetworkContacts(recovery.previous());
+    contacts.addProposal(file);
+    Backup prepared = Backup.find(file.resolveSibling(PrepareCommand.LEDGER_DIRECTORY));
+    if (prepared != null) {
+      contacts.addState(prepared.getSnapshot().ledgerState());
     }
+    if (profileOptions.hasProfile()) {
+      contacts.addProfile(profileOptions.readProfile());
+    }
+    List<String> silentRegions =
+        OldNetworkCheck.requireNoCommits(contacts, keys.getFirst().openSigner());
     AtomicFiles.replaceFile(
-        Files.writeString(Path.of(file + ".tmp"), GenesisFile.formatGenesis(genesis)), file);
+        Files.writeString(
+            Path.of(file + ".tmp"), GenesisFile.formatGenesis(genesis) + contacts.formatTable()),
+        file);
     TreeHead prefix = recovery.prefix();
     String summary =
-        "Signed the recovery of %d entries with root %s in %s."
+        "%sSigned the recovery of %d entries with root %s in %s."
             .formatted(
+                OldNetworkCheck.formatWarning(silentRegions),
                 prefix.size(),
                 prefix.root(),
                 genesis.getClusters().stream()
@@ -117,7 +129,7 @@ public final class RecoverCommand {
                     .collect(Collectors.joining(", ")));
     if (missingCount > 0) {
       output.print(
-          new SignResult(prefix.size(), prefix.root(), missingCount, null, null),
+          new SignResult(prefix.size(), prefix.root(), missingCount, null, null, silentRegions),
           "%s\nSignatures still needed: %d.".formatted(summary, missingCount));
       return;
     }
@@ -127,7 +139,8 @@ public final class RecoverCommand {
       GenesisFile.write(genesisFile, genesis);
     }
     output.print(
-        new SignResult(prefix.size(), prefix.root(), 0, genesisFile, genesis.getNetworkId()),
+        new SignResult(
+            prefix.size(), prefix.root(), 0, genesisFile, genesis.getNetworkId(), silentRegions),
         "%s\nWrote %s with network ID %s.".formatted(summary, genesisFile, genesis.getNetworkId()));
   }
 
@@ -185,11 +198,6 @@ public final class RecoverCommand {
         prefix,
         "Installed %d entries in %s. Now start the replica."
             .formatted(prefix.size(), configuration.dataDirectory()));
-  }
-
-  private static @Nullable LedgerSnapshot findState(Path proposalFile) {
-    Backup prepared = Backup.find(proposalFile.resolveSibling(PrepareCommand.LEDGER_DIRECTORY));
-    return prepared == null ? null : prepared.getSnapshot().ledgerState();
   }
 
   private static int countMissingSignatures(Path file, Genesis genesis) {

@@ -61,11 +61,11 @@ final class SourceOptions {
   }
 
   Inspection inspectSources(Genesis genesis, OutputOptions output) throws IOException {
-    PrefixProver prover = new PrefixProver(genesis);
+    PrefixProver prover = new PrefixProver(genesis, directories);
     for (Path file : receiptFiles) {
       prover.addReceipt(file);
     }
-    prover.addDirectories(directories);
+    prover.readDirectories();
     return prover.provePrefix(
         isFullAudit ? null : AgreedSnapshot.findNewest(genesis, directories),
         isFullAudit,

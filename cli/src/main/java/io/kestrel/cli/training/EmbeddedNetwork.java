@@ -54,10 +54,17 @@ public final class EmbeddedNetwork implements AutoCloseable {
 
   /** Creates and starts {@code regions}, and waits until every replica accepts writes. */
   public void start(String... regions) throws IOException, InterruptedException {
+    start(List.of(), regions);
+  }
+
+  /** Does the same, with further options of {@code kestrel genesis}. */
+  public void start(List<String> genesisOptions, String... regions)
+      throws IOException, InterruptedException {
     List<Object> arguments =
         new ArrayList<>(List.of("genesis", "--name", "embedded", "--output", getGenesisFile()));
     arguments.addAll(
         List.of("--operator", createKey("operator"), "--operator", createKey("cosigner")));
+    arguments.addAll(genesisOptions);
     List<String> names = new ArrayList<>();
     for (String region : regions) {
       for (int number = 1; number <= VOTER_COUNT; number++) {

@@ -204,6 +204,40 @@ class RecoverCommandTest {
   }
 
   @Test
+  void keepsAndProvesTheStoredEntriesOfADiskWithoutItsLog(@TempDir Path directory)
+      throws IOException {
+    PathUtils.copyDirectory(old.getFile("late/lagos-1"), directory);
+    PathUtils.deleteDirectory(directory.resolve("log"));
+
+    String output = inspectSources(directory, "--receipt", old.getFile("return.receipt")).output();
+
+    assertThat(findNumber("Proved: the first ", output)).isEqualTo(lostPosition + 2);
+    assertThat(output).doesNotContain("Lost receipt");
+  }
+
+  @Test
+  void preparesOnlyByAnExplicitDecisionIfADiskHasLostItsNewestLogFile(@TempDir Path directory)
+      throws IOException {
+    Path disk = Files.createDirectory(directory.resolve("disk"));
+    PathUtils.copyDirectory(old.getFile("late/lagos-1"), disk);
+    FileSystemDirectory log = new FileSystemDirectory(disk.resolve("log"));
+    log.delete(log.listFiles(".log").getLast());
+    String warning = "the log of " + disk + " is damaged";
+
+    assertThat(inspectSources(disk).output()).contains(warning);
+    try (EmbeddedNetwork next = createSuccessor(old, directory.resolve("next"))) {
+      assertFailure(prepareRecovery(old, next, disk), warning, "--accept-loss");
+      assertFailure(
+          prepareRecovery(
+              old, next, old.getFile("early/lagos-1"), "--receipt=" + old.getFile("lost.receipt")),
+          "lost.receipt",
+          "--accept-loss");
+      assertThat(prepareRecovery(old, next, disk, "--accept-loss").output())
+          .contains(warning, "Wrote");
+    }
+  }
+
+  @Test
   void doesNotKeepAReceiptByItsPositionAmongUnprovedEntries(@TempDir Path directory)
       throws IOException {
     ReceiptFile receipt =
@@ -326,12 +360,13 @@ class RecoverCommandTest {
     try (EmbeddedNetwork second = createSuccessor(old, directory.resolve("second"))) {
       startReplicas(old);
       submitPayment(old, "lost");
-      assertFailure(prepareRecovery(old, second, sources), "the old network still commits");
+      assertFailure(
+          prepareRecovery(old, second, (Object[]) sources), "the old network still commits");
       Signer unknownKey = Signer.create(KeyFiles.readPrivateKey(old.getFile("bank.key")));
       assertThatThrownBy(
               () ->
                   OldNetworkCheck.requireNoCommits(
-                      GenesisFile.read(old.getGenesisFile()), null, List.of(), unknownKey))
+                      new OldNetworkContacts(GenesisFile.read(old.getGenesisFile())), unknownKey))
           .hasMessageContaining("may still commit");
       assertSignerFailurePreventsRecovery();
       NAMES.forEach(old::stopReplica);
@@ -381,7 +416,7 @@ class RecoverCommandTest {
           }
         };
     assertThatThrownBy(
-            () -> OldNetworkCheck.requireNoCommits(genesis, null, List.of(), failingSigner))
+            () -> OldNetworkCheck.requireNoCommits(new OldNetworkContacts(genesis), failingSigner))
         .hasMessageContainingAll("cannot check", "the token is not present");
   }
 
@@ -482,7 +517,7 @@ class RecoverCommandTest {
     network.startReplica("lagos-2");
   }
 
-  private static EmbeddedNetwork createSuccessor(EmbeddedNetwork previous, Path directory)
+  static EmbeddedNetwork createSuccessor(EmbeddedNetwork previous, Path directory)
       throws IOException {
     EmbeddedNetwork next = new EmbeddedNetwork(Files.createDirectories(directory));
     try (DirectoryStream<Path> files =
@@ -504,8 +539,8 @@ class RecoverCommandTest {
     return next;
   }
 
-  private static CommandResult prepareRecovery(
-      EmbeddedNetwork previous, EmbeddedNetwork next, Path... sources) {
+  static CommandResult prepareRecovery(
+      EmbeddedNetwork previous, EmbeddedNetwork next, Object... sources) {
     return runCommand(
         List.of(
             previous.addProfile(
@@ -521,7 +556,8 @@ class RecoverCommandTest {
 
   private static void recoverLedger(EmbeddedNetwork previous, EmbeddedNetwork next, Path... sources)
       throws IOException {
-    assertThat(prepareRecovery(previous, next, sources)).returns(0, CommandResult::exitCode);
+    assertThat(prepareRecovery(previous, next, (Object[]) sources))
+        .returns(0, CommandResult::exitCode);
     Path proposal = next.getFile("recovery/proposal.toml");
     assertFailure(
         CommandResult.runCommand(

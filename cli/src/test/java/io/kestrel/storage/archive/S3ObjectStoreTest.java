@@ -9,6 +9,7 @@ import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.command.ArchiveLocation;
 import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.storage.disk.ByteRangeSource;
 import io.kestrel.storage.disk.FileSystemDirectory;
 import io.kestrel.storage.entries.SegmentLayout;
 import java.io.IOException;
@@ -88,6 +89,24 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     ArchivedRange invented = new ArchivedRange(0, 1, Hash.ZERO, "0".repeat(32));
     assertThatThrownBy(() -> reader.requireDurable(invented, "run-0"))
         .isInstanceOf(VerificationException.class);
+  }
+
+  @Test
+  void listsAnObjectUnderADeleteMarker() throws IOException {
+    ObjectStore store = createStore();
+    store.createObject("segment-1.name", ByteRangeSource.wrap(new byte[] {7}));
+    writeCredentials(bucket, "admin", "secret");
+    var _ =
+        ((S3ObjectStore) store)
+            .bucket()
+            .sendRequest(
+                client ->
+                    client.deleteObject(request -> request.bucket(bucket).key("segment-1.name")));
+
+    ArchiveScanner scanner = new ArchiveScanner(openAbsentStore(), SegmentLayout.DEFAULT);
+
+    assertThat(scanner.listSegments()).containsOnlyKeys(1L);
+    assertThat(scanner.openObject("segment-1.name").read(0, 1)).containsExactly(7);
   }
 
   @Test

@@ -103,6 +103,19 @@ public final class OfflineExecution {
     }
   }
 
+  /** Returns whether the log has a certified batch that a gap separates from its chain. */
+  public boolean hasUnreachableBatch() {
+    boolean[] isFound = {false};
+    log.replay(
+        (batch, _) -> {
+          Chain chain = chains.findChain(batch.getHeader().clusterId());
+          isFound[0] |= chain != null && batch.getHeader().height() > chain.getHeight() + 1;
+        },
+        _ -> {},
+        new StoppedRuntime());
+    return isFound[0];
+  }
+
   /** Continues up to the newest accepted cut, which may never have committed. */
   public void executeAcceptedCuts() {
     for (Chain chain : chains.getChains()) {

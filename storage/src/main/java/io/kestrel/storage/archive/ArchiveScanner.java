@@ -1,20 +1,42 @@
 package io.kestrel.storage.archive;
 
+import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.storage.disk.ByteRangeSource;
 import io.kestrel.storage.entries.SealedSegmentReader;
 import io.kestrel.storage.entries.SegmentLayout;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads an archive's entries without the ledger's records, by listing its objects. */
 public record ArchiveScanner(ObjectStore store, SegmentLayout layout) {
   private static final int PAGE_BYTES = 1 << 20;
+  private static final String NAME_PREFIX = "segment-";
+  private static final Pattern OBJECT_NAME = Pattern.compile(NAME_PREFIX + "([0-9]{1,12})\\..*");
+
+  /** Returns the names of each segment's objects, by its index. */
+  public NavigableMap<Long, List<String>> listSegments() {
+    NavigableMap<Long, List<String>> namesByIndex = new TreeMap<>();
+    for (String name : store.listNames(NAME_PREFIX)) {
+      Matcher matcher = OBJECT_NAME.matcher(name);
+      if (matcher.matches()) {
+        namesByIndex
+            .computeIfAbsent(Long.parseLong(matcher.group(1)), _ -> new ArrayList<>())
+            .add(name);
+      }
+    }
+    return namesByIndex;
+  }
 
   /**
    * Visits the entries up to the first segment without an intact object.
@@ -22,16 +44,14 @@ public record ArchiveScanner(ObjectStore store, SegmentLayout layout) {
    * @throws VerificationException if two intact objects of one segment differ
    */
   public void scanEntries(Consumer<byte[]> visitor) {
-    Map<String, List<String>> namesByKey =
-        store.listNames("segment-").stream()
-            .collect(Collectors.groupingBy(name -> name.replaceFirst("\\..*", "")));
+    Map<Long, List<String>> namesByIndex = listSegments();
     for (long index = 0; ; index++) {
-      SealedSegmentReader segment =
-          selectSegment(
-              index, namesByKey.getOrDefault(RangeCatalog.formatSegmentKey(index), List.of()));
-      if (segment == null) {
+      ByteRangeSource object = findIntactObject(index, namesByIndex.getOrDefault(index, List.of()));
+      if (object == null) {
         return;
       }
+      SealedSegmentReader segment =
+          SealedSegmentReader.open(object, layout, index, /* expectedRoot= */ null);
       for (long position = segment.getRange().start(); position < segment.getRange().end(); ) {
         List<byte[]> entries =
             segment.readEntries(new PositionRange(position, segment.getRange().end()), PAGE_BYTES);
@@ -41,25 +61,37 @@ public record ArchiveScanner(ObjectStore store, SegmentLayout layout) {
     }
   }
 
-  private @Nullable SealedSegmentReader selectSegment(long index, List<String> names) {
-    Map<Hash, SealedSegmentReader> readersByRoot = new HashMap<>();
+  /** Returns the first version of an object. Its content is not verified. */
+  public ByteRangeSource openObject(String name) {
+    return new StoredObject(store.selectVersion(store.findFirstVersion(name)), name);
+  }
+
+  /**
+   * Returns one of the objects with {@code names} that is a whole, readable segment, or null.
+   *
+   * @throws VerificationException if two of those differ
+   */
+  public @Nullable ByteRangeSource findIntactObject(long index, List<String> names) {
+    Map<Hash, ByteRangeSource> objectsByRoot = new HashMap<>();
     for (String name : names) {
       try {
-        StoredObject object =
-            new StoredObject(store.selectVersion(store.findFirstVersion(name)), name);
+        ByteRangeSource object = openObject(name);
         SealedSegmentReader reader =
             SealedSegmentReader.open(object, layout, index, /* expectedRoot= */ null);
         reader.verifyBlocks();
-        readersByRoot.put(reader.getNode(layout.segmentLevel(), index), reader);
+        objectsByRoot.put(reader.getNode(layout.segmentLevel(), index), object);
       } catch (VerificationException _) {
         // A repair leaves the damaged object beside the new one.
+      } catch (ArchiveUnavailableException _) {
+        // The listing throws if the whole store is down. Otherwise only this object is unreadable.
+        var _ = store.listNames(name);
       }
     }
-    if (readersByRoot.size() > 1) {
+    if (objectsByRoot.size() > 1) {
       throw new VerificationException(
           "objects=%s hold different entries; move the false ones away, and repeat the command"
               .formatted(names));
     }
-    return readersByRoot.values().stream().findAny().orElse(null);
+    return objectsByRoot.values().stream().findAny().orElse(null);
   }
 }

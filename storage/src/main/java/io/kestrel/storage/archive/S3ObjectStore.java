@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
-import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.services.s3.model.ObjectVersion;
 
 /** The objects of a bucket. Reads ask for {@code version}, unless that is empty. */
 record S3ObjectStore(S3Bucket bucket, String version) implements ObjectStore {
@@ -120,11 +120,13 @@ record S3ObjectStore(S3Bucket bucket, String version) implements ObjectStore {
         .sendRequest(
             client ->
                 client
-                    .listObjectsV2Paginator(
+                    // ListObjectsV2 omits the objects under a delete marker.
+                    .listObjectVersionsPaginator(
                         request -> request.bucket(bucket.getName()).prefix(prefix))
-                    .contents()
+                    .versions()
                     .stream()
-                    .map(S3Object::key)
+                    .map(ObjectVersion::key)
+                    .distinct()
                     .toList())
         .orElseThrow();
   }

@@ -97,7 +97,7 @@ public final class SegmentScanner {
   }
 
   /** Returns the files by their start. That is also the end of a partial one. */
-  private static NavigableMap<Long, SegmentFile> listFiles(Directory directory) {
+  static NavigableMap<Long, SegmentFile> listFiles(Directory directory) {
     // Partial files are listed first, so that a file that is being sealed appears at least once.
     NavigableMap<Long, SegmentFile> files = new TreeMap<>();
     for (long start : FileNames.listNumbers(directory, SegmentFile.PARTIAL_SUFFIX)) {

@@ -29,9 +29,10 @@ public final class LogRecovery {
 
   /**
    * Visits the intact records of a log without changing any file. Returns false if a synced record
-   * is damaged.
+   * is damaged or missing.
    */
   public static boolean scanRecords(Directory directory, RecordVisitor visitor) {
+    long durableAddress = new DurableAddressFile(directory).readAddress();
     LogRecovery recovery = new LogRecovery(visitor);
     for (long sequence : FileNames.listNumbers(directory, LogFiles.LOG_SUFFIX)) {
       byte[] content = directory.readFile(LogFiles.getFileName(sequence));
@@ -40,6 +41,7 @@ public final class LogRecovery {
         recovery.replayFile(content, content.length);
       }
     }
+    recovery.requireDurable(durableAddress);
     return recovery.listNewDamage().isEmpty();
   }
 

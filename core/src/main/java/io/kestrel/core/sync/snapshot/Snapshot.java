@@ -3,14 +3,18 @@ package io.kestrel.core.sync.snapshot;
 import io.kestrel.core.merge.DayHistory;
 import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.merge.TermHistory;
+import io.kestrel.ledger.EntryReplayer;
 import io.kestrel.ledger.LedgerSnapshot;
 import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.crypto.SignatureScheme;
+import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * All that a replica needs to continue after a cut. Its encoding is the same on every replica.
@@ -86,5 +90,19 @@ public record Snapshot(
       return 3;
     }
     return ledgerState.getRulesVersion() >= Rules.V2 || !point.termHistory().isEmpty() ? 2 : 1;
+  }
+
+  /** Returns a replayer of the entries that follow this snapshot. */
+  public EntryReplayer createReplayer(Genesis genesis, SignatureScheme scheme) {
+    return EntryReplayer.startFromState(
+        genesis,
+        scheme,
+        ledgerState,
+        point.networkTimeMillis(),
+        point.chains().stream()
+            .collect(
+                Collectors.toMap(
+                    chain -> chain.header().clusterId(),
+                    chain -> chain.header().timestampMillis())));
   }
 }

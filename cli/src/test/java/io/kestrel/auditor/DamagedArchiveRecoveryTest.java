@@ -1,0 +1,103 @@
+package io.kestrel.auditor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.CommandResult;
+import io.kestrel.storage.entries.SealedSegmentWriter;
+import io.kestrel.storage.entries.SegmentLayout;
+import io.kestrel.support.GenesisFile;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Recovers from archives of three segments. */
+class DamagedArchiveRecoveryTest {
+  private static final int SEGMENT_COUNT = 3;
+  private static final List<byte[]> OBJECTS = new ArrayList<>();
+
+  @TempDir private static Path genesisDirectory;
+  private static int lastRequestEnd;
+
+  @TempDir private Path directory;
+
+  @BeforeAll
+  static void createObjects() throws IOException {
+    SampleLedger ledger = new SampleLedger();
+    while (ledger.entries.size() <= SEGMENT_COUNT << SegmentLayout.DEFAULT.segmentLevel()) {
+      lastRequestEnd = ledger.entries.size();
+      ledger.addTransfers(1000);
+    }
+    for (int index = 0; index < SEGMENT_COUNT; index++) {
+      ByteArrayOutputStream object = new ByteArrayOutputStream();
+      SealedSegmentWriter.writeSegment(
+          SegmentLayout.DEFAULT,
+          index,
+          range -> ledger.entries.subList((int) range.start(), (int) range.end()),
+          object);
+      OBJECTS.add(object.toByteArray());
+    }
+    GenesisFile.write(genesisDirectory.resolve("genesis.toml"), ledger.genesis);
+  }
+
+  @Test
+  void namesAMissingObjectAndTheEntriesAfterIt() throws IOException {
+    Path archive = writeArchive("archive");
+    Files.delete(archive.resolve("segment-1.name"));
+
+    CommandResult result = extractArchive(archive);
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errorOutput()).contains("segment-1");
+    assertThat(runRecover("inspect", archive + ".extracted").output())
+        .contains("shows entries up to size=196608");
+  }
+
+  @Test
+  void joinsArchivesThatAreDamagedInDifferentBlocks() throws IOException {
+    Path first = writeArchive("first");
+    Path second = writeArchive("second");
+    flipBit(first.resolve("segment-0.name"), 5_000);
+    flipBit(first.resolve("segment-2.name"), 50_000);
+    flipBit(second.resolve("segment-2.name"), 5_000);
+    flipBit(second.resolve("segment-2.name"), 100_000);
+
+    assertThat(extractArchive(first).errorOutput()).contains("segment-0", "segment-2");
+    assertThat(extractArchive(second).errorOutput()).contains("segment-2");
+    assertThat(runRecover("inspect", first + ".extracted", second + ".extracted").output())
+        .contains("any entry from position %d on".formatted(lastRequestEnd));
+  }
+
+  private Path writeArchive(String name) throws IOException {
+    Path archive = Files.createDirectory(directory.resolve(name));
+    for (int index = 0; index < SEGMENT_COUNT; index++) {
+      Files.write(archive.resolve("segment-%d.name".formatted(index)), OBJECTS.get(index));
+    }
+    return archive;
+  }
+
+  private static void flipBit(Path file, int offset) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[offset] ^= 1;
+    Files.write(file, bytes);
+  }
+
+  private static CommandResult extractArchive(Path archive) {
+    return runRecover("extract", archive, "--output=" + archive + ".extracted");
+  }
+
+  private static CommandResult runRecover(String command, Object... arguments) {
+    return CommandResult.runCommand(
+        Stream.concat(
+                Stream.of(
+                    "recover", command, "--genesis", genesisDirectory.resolve("genesis.toml")),
+                Stream.of(arguments))
+            .toArray());
+  }
+}

@@ -1,0 +1,180 @@
+package io.kestrel.cli.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.CommandResult;
+import io.kestrel.cli.training.EmbeddedNetwork;
+import io.kestrel.server.local.Polling;
+import io.kestrel.storage.Backup;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A backup and one later disk survive. The disk has snapshots, and entries after them. */
+@Timeout(600)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Execution(ExecutionMode.SAME_THREAD)
+class DamagedSourceRecoveryTest {
+  private static final int SNAPSHOT_ENTRY_COUNT = 300;
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  private EmbeddedNetwork network;
+  private Path disk;
+  private Path backup;
+  private String expectedLine;
+
+  @BeforeAll
+  void createSources(@TempDir Path directory) throws Exception {
+    try (EmbeddedNetwork started = new EmbeddedNetwork(directory)) {
+      network = started;
+      disk = network.getFile("lagos-1/data");
+      backup = network.getFile("backup");
+      network.start(
+          List.of("--snapshot-entries=" + SNAPSHOT_ENTRY_COUNT, "--snapshot-ms=86400000"), "lagos");
+      network.admitBank(7, "bank", "lagos", "--account=1", "--count=2", "--credit-limit=unlimited");
+      submitPayments("FIRST", SNAPSHOT_ENTRY_COUNT);
+      waitForCertifiedSnapshot(SNAPSHOT_ENTRY_COUNT);
+      EmbeddedNetwork.runCommand("backup", "create", backup, "--config", disk.getParent());
+      submitPayments("SECOND", SNAPSHOT_ENTRY_COUNT + 10);
+      waitForCertifiedSnapshot(2 * SNAPSHOT_ENTRY_COUNT);
+      submitPayments("THIRD", 140);
+      // Two commands precede the payments.
+      expectedLine = "any entry from position %d on".formatted(2 * SNAPSHOT_ENTRY_COUNT + 152);
+      assertThat(
+              Polling.waitUntil(
+                  () -> inspectSources(disk).output().contains(expectedLine), TIMEOUT))
+          .as(() -> inspectSources(disk).toString())
+          .isTrue();
+    }
+  }
+
+  /** Each file is deleted, truncated, and changed in one bit. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void keepsEveryEntryDespiteAFaultInAnyOneFile(long seed) throws IOException {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<Path> files = new ArrayList<>(listFiles(disk, _ -> true));
+    files.addAll(listFiles(backup, _ -> true));
+    for (Path file : files) {
+      byte[] intact = Files.readAllBytes(file);
+      int usedLength = intact.length;
+      while (usedLength > 0 && intact[usedLength - 1] == 0) {
+        usedLength--;
+      }
+      if (usedLength == 0) {
+        continue;
+      }
+      int offset = random.nextInt(usedLength);
+      byte[] flipped = intact.clone();
+      flipped[offset] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      try {
+        for (byte[] content : Arrays.asList(null, Arrays.copyOf(intact, offset), flipped)) {
+          Files.deleteIfExists(file);
+          if (content != null) {
+            Files.write(file, content);
+          }
+
+          CommandResult result = inspectSources(backup, disk);
+
+          assertThat(result.output())
+              .as("%s at offset=%d: %s", file, offset, result)
+              .contains(expectedLine);
+        }
+      } finally {
+        Files.write(file, intact);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log", "entries", "snapshots", "configurations", "epoch-keys"})
+  void keepsEveryEntryOfTheOnlyDiskWithoutOneDirectory(String name, @TempDir Path copy)
+      throws IOException {
+    PathUtils.copyDirectory(disk, copy);
+    PathUtils.deleteDirectory(copy.resolve(name));
+
+    CommandResult result = inspectSources(copy);
+
+    assertThat(result.output()).as("%s", result).contains(expectedLine);
+  }
+
+  @Test
+  void namesADamagedCheckpoint(@TempDir Path copy) throws IOException {
+    PathUtils.copyDirectory(disk, copy);
+    Path file = listFiles(copy, name -> name.endsWith(".checkpoint")).getLast();
+    Files.write(file, new byte[100]);
+
+    assertThat(inspectSources(copy).output()).contains(expectedLine, file + " is damaged");
+  }
+
+  @Test
+  void provesABackupWithoutItsSnapshotByItsCheckpoint(@TempDir Path copy) throws IOException {
+    PathUtils.copyDirectory(backup, copy);
+    Files.delete(listFiles(copy, name -> name.endsWith(".snapshot")).getLast());
+
+    assertThat(inspectSources(copy).output())
+        .contains(
+            "Proved: the first %d entries"
+                .formatted(Backup.open(backup).getSnapshot().frontier().getSize()));
+  }
+
+  private static List<Path> listFiles(Path directory, Predicate<String> isSelected)
+      throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths
+          .filter(path -> Files.isRegularFile(path) && isSelected.test(path.toString()))
+          .sorted()
+          .toList();
+    }
+  }
+
+  private void submitPayments(String prefix, int count) throws IOException {
+    List<String> lines = new ArrayList<>(List.of("id,from,to,amount,currency"));
+    IntStream.range(0, count)
+        .forEach(index -> lines.add("%s-%d,1,2,0.01,EUR".formatted(prefix, index)));
+    EmbeddedNetwork.runCommand(
+        "transfer",
+        "submit",
+        "--file=" + Files.write(network.getFile(prefix + ".csv"), lines),
+        "--profile=" + network.getFile("bank.toml"));
+  }
+
+  private void waitForCertifiedSnapshot(long minSize) throws InterruptedException {
+    assertThat(
+            Polling.waitUntil(
+                () -> {
+                  Backup newest = Backup.find(disk);
+                  return newest != null
+                      && newest.hasCertificate()
+                      && newest.getSnapshot().frontier().getSize() >= minSize;
+                },
+                TIMEOUT))
+        .isTrue();
+  }
+
+  private CommandResult inspectSources(Path... sources) {
+    return CommandResult.runCommand(
+        Stream.concat(
+                Stream.of("recover", "inspect", "--genesis", network.getGenesisFile()),
+                Stream.of(sources))
+            .toArray());
+  }
+}

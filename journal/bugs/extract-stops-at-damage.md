@@ -1,0 +1,16 @@
+# `recover extract` ended silently at a damaged object
+
+**Found by** an independent, model-run test of backup and recovery.
+
+**Symptom.** One flipped bit in the second object, or a delete marker on it, gave exit code 0 and 64,514 of 1,048,576 entries. The recovery then voided the rest.
+
+**Cause.** The first segment without an intact object counted as the archive's end. `ListObjectsV2` also omits the keys under a delete marker.
+
+**Fix.** The listing uses object versions. At a gap, the command names it and exits with 1. It copies every later object, damaged ones too, to segment files beyond the output's snapshot.
+`inspect` and `prepare` [join those](recovery-ignores-stored-entries.md) with other sources block by block, or stop with the gap as evidence. Further options of `extract` would have needed a second way to join sources.
+
+**What remains.** An archive that lacks only its last objects looks like an older one.
+
+**Cost.** An object that a liar or an abandoned upload left beyond the end needs `--accept-loss`.
+
+**Test.** `DamagedArchiveRecoveryTest`, `S3ObjectStoreTest.listsAnObjectUnderADeleteMarker`.

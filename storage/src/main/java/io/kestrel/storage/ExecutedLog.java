@@ -1,0 +1,127 @@
+package io.kestrel.storage;
+
+import io.kestrel.core.replica.OfflineExecution;
+import io.kestrel.core.store.PositionRange;
+import io.kestrel.core.store.WriteAheadLog;
+import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.protocol.batch.Vote;
+import io.kestrel.protocol.crypto.Ed25519;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.merkle.MerkleFrontier;
+import io.kestrel.protocol.merkle.TreeHead;
+import io.kestrel.storage.RecoverySource.StoredLock;
+import io.kestrel.storage.disk.FileOperation;
+import io.kestrel.storage.disk.FileSystemDirectory;
+import io.kestrel.storage.entries.SegmentScanner.EntryVisitor;
+import io.kestrel.storage.log.LogRecovery;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries that the log of a stopped replica commits after a snapshot.
+ *
+ * @param hasGap whether the log has certified batches that do not continue the snapshot
+ */
+record ExecutedLog(List<byte[]> entries, TreeHead head, boolean hasGap)
+    implements SurvivingEntries.Copy {
+  /**
+   * Executes the log of {@code directory}, if it has one that can follow {@code snapshot}.
+   *
+   * @param snapshot null to start at the genesis
+   * @param locks of all sources; a quorum of them replaces a batch's certificate
+   * @param certifiedHeads prove cuts that the log holds without the proof of their commit
+   */
+  static ExecutedLog executeLog(
+      Path directory,
+      Genesis genesis,
+      @Nullable Snapshot snapshot,
+      List<StoredLock> locks,
+      Set<TreeHead> certifiedHeads) {
+    MerkleFrontier frontier = snapshot == null ? new MerkleFrontier() : snapshot.frontier().copy();
+    if (!FileStorage.hasLog(directory)
+        || (snapshot != null && snapshot.sequence() == Snapshot.BACKUP_SEQUENCE)) {
+      return new ExecutedLog(List.of(), frontier.getTreeHead(), /* hasGap= */ false);
+    }
+    if (snapshot == null && genesis.findRecovery() != null) {
+      // The log of a recovered network continues the installed snapshot.
+      return new ExecutedLog(List.of(), frontier.getTreeHead(), /* hasGap= */ true);
+    }
+    long firstPosition = frontier.getSize();
+    List<byte[]> entries = new ArrayList<>();
+    FileSystemDirectory proofDirectory =
+        new FileSystemDirectory(
+            FileOperation.call(
+                "create a directory in",
+                Path.of(System.getProperty("java.io.tmpdir")),
+                () -> Files.createTempDirectory("kestrel-recover-")));
+    try (FileProofStore proofs = new FileProofStore(proofDirectory)) {
+      OfflineExecution execution =
+          new OfflineExecution(
+              genesis,
+              Ed25519.INSTANCE,
+              snapshot,
+              createLogScanner(directory),
+              proofs,
+              (buffer, offset, length) ->
+                  entries.add(Arrays.copyOfRange(buffer, offset, offset + length)));
+      for (StoredLock lock : locks) {
+        execution.executeProposal(
+            lock.vote(), voters -> isLockedByQuorum(lock.vote(), voters, locks));
+      }
+      entries.forEach(frontier::append);
+      int committedCount = entries.size();
+      TreeHead head = frontier.getTreeHead();
+      locks.forEach(lock -> execution.executeProposal(lock.vote(), _ -> true));
+      execution.executeAcceptedCuts();
+      for (byte[] entry : entries.subList(committedCount, entries.size())) {
+        frontier.append(entry);
+        head = certifiedHeads.contains(frontier.getTreeHead()) ? frontier.getTreeHead() : head;
+      }
+      return new ExecutedLog(
+          List.copyOf(entries.subList(0, (int) (head.size() - firstPosition))),
+          head,
+          execution.hasUnreachableBatch());
+    } finally {
+      proofDirectory.listFiles("").forEach(proofDirectory::delete);
+      FileOperation.run("delete", proofDirectory.path(), () -> Files.delete(proofDirectory.path()));
+    }
+  }
+
+  static Consumer<WriteAheadLog.RecordVisitor> createLogScanner(Path directory) {
+    return visitor ->
+        LogRecovery.scanRecords(
+            RecoverySource.openSubdirectory(directory, DirectoryStorage.LOG_DIRECTORY), visitor);
+  }
+
+  private static boolean isLockedByQuorum(
+      Vote vote, Configuration configuration, List<StoredLock> locks) {
+    Set<PublicKey> keys =
+        locks.stream()
+            .filter(lock -> lock.vote().equals(vote))
+            .flatMap(lock -> lock.epochKeys().stream())
+            .collect(Collectors.toSet());
+    return configuration.voters().stream()
+            .filter(voter -> keys.contains(voter.signingKey()))
+            .count()
+        >= configuration.getQuorumSize();
+  }
+
+  @Override
+  public void visitEntries(PositionRange range, EntryVisitor visitor) {
+    long firstPosition = head.size() - entries.size();
+    for (long position = Math.max(range.start(), firstPosition);
+        position < Math.min(range.end(), head.size());
+        position++) {
+      visitor.visitEntry(position, entries.get((int) (position - firstPosition)));
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.kestrel.storage;
+
+import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.protocol.InvariantViolation;
+import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.merkle.TreeHead;
+import io.kestrel.storage.RecoverySource.StoredLock;
+import io.kestrel.storage.entries.SegmentScanner.RangeScanner;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The longest ledger that the files of all sources yield together. The caller audits it.
+ *
+ * @param name names the sources that determine {@code head}
+ * @param endsAtIntactLog whether a disk whose log lacks nothing reaches {@code head}
+ */
+public record JoinedLedger(
+    String name, TreeHead head, RangeScanner entries, boolean endsAtIntactLog) {
+  /** Takes {@code locks} and {@code certifiedHeads} as each of the {@code sources} did. */
+  public static JoinedLedger joinSources(
+      Genesis genesis,
+      List<RecoverySource> sources,
+      List<StoredLock> locks,
+      Set<TreeHead> certifiedHeads) {
+    RecoverySource base =
+        Collections.max(sources, Comparator.comparingLong(source -> source.getHead().size()));
+    RecoverySource newest =
+        Collections.max(
+            sources,
+            Comparator.comparingLong((RecoverySource source) -> source.getSnapshotHead().size())
+                .thenComparingLong(RecoverySource::getSnapshotSequence));
+    TreeHead head = base.getHead();
+    Set<String> names = new LinkedHashSet<>(List.of(base.getName()));
+    List<SurvivingEntries.Copy> copies = new ArrayList<>(base.listCopies());
+    long intactLogEnd = -1;
+    for (RecoverySource source : sources) {
+      if (source.hasIntactLog() && !source.hasDamagedLog()) {
+        intactLogEnd = Math.max(intactLogEnd, source.getHead().size());
+      } else if (source.hasDamagedLog()
+          && source.getSnapshotSequence() < newest.getSnapshotSequence()) {
+        // The log may continue another source's snapshot, if its own is lost or precedes a gap.
+        try {
+          ExecutedLog log =
+              ExecutedLog.executeLog(
+                  source.getDirectory(), genesis, newest.readSnapshot(), locks, certifiedHeads);
+          if (source.hasIntactLog() && !log.hasGap() && !log.entries().isEmpty()) {
+            intactLogEnd = Math.max(intactLogEnd, log.head().size());
+          }
+          if (log.head().size() > head.size()) {
+            base = newest;
+            head = log.head();
+            names = new LinkedHashSet<>(List.of(newest.getName(), source.getName()));
+            copies.addFirst(log);
+          }
+        } catch (VerificationException | InvariantViolation _) {
+          // The log contradicts that snapshot. The caller reports the log as damaged.
+        }
+      }
+    }
+    sources.forEach(source -> copies.addAll(source.listCopies()));
+    sources.forEach(source -> copies.add(source::visitEarlierLoggedEntries));
+    SurvivingEntries entries = new SurvivingEntries(copies);
+    long end = sources.stream().mapToLong(RecoverySource::getStoredEnd).max().orElseThrow();
+    Snapshot snapshot = end > head.size() ? base.readSnapshot() : null;
+    TreeHead extended = entries.extendHead(genesis, snapshot, head, end);
+    for (RecoverySource source : sources) {
+      if (extended.size() > head.size() && source.getStoredEnd() > head.size()) {
+        names.add(source.getName());
+      }
+    }
+    return new JoinedLedger(
+        String.join(" + ", names), extended, entries, intactLogEnd == extended.size());
+  }
+}

@@ -1,0 +1,124 @@
+package io.kestrel.storage;
+
+import io.kestrel.core.store.ArchiveUnavailableException;
+import io.kestrel.core.store.PositionRange;
+import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.ledger.EntryReplayer;
+import io.kestrel.protocol.InvariantViolation;
+import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.protocol.crypto.Ed25519;
+import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.merkle.MerkleFrontier;
+import io.kestrel.protocol.merkle.TreeHead;
+import io.kestrel.storage.entries.SegmentLayout;
+import io.kestrel.storage.entries.SegmentScanner.EntryVisitor;
+import io.kestrel.storage.entries.SegmentScanner.RangeScanner;
+import io.kestrel.storage.entries.SegmentTasks;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes each entry from the first of {@code copies} that has it intact. The caller compares the
+ * entries with their roots.
+ */
+record SurvivingEntries(List<Copy> copies) implements RangeScanner {
+  /** A log or a directory of segment files. Thread-safe. */
+  interface Copy {
+    /** Visits those entries of {@code range} that this copy has. */
+    void visitEntries(PositionRange range, EntryVisitor visitor);
+  }
+
+  @Override
+  public void scanRange(PositionRange range, EntryVisitor visitor) {
+    for (PositionRange segment : SegmentTasks.splitRange(range)) {
+      scanSegment(segment, visitor);
+    }
+  }
+
+  /**
+   * Returns the head after the last whole request that continues {@code head} and replays, or
+   * {@code head} if there is none.
+   *
+   * @param snapshot of at most {@code head}; null for the genesis
+   * @param end no copy has an entry from this position on
+   */
+  TreeHead extendHead(Genesis genesis, @Nullable Snapshot snapshot, TreeHead head, long end) {
+    if (end <= head.size()) {
+      return head;
+    }
+    MerkleFrontier frontier = snapshot == null ? new MerkleFrontier() : snapshot.frontier().copy();
+    MerkleFrontier[] longest = {frontier.copy()};
+    try {
+      EntryReplayer replayer =
+          snapshot == null
+              ? new EntryReplayer(genesis, Ed25519.INSTANCE)
+              : snapshot.createReplayer(genesis, Ed25519.INSTANCE);
+      EntryVisitor visitor =
+          (_, entry) -> {
+            var _ = replayer.replayEntry(entry);
+            frontier.append(entry);
+            if (!replayer.isInsideRequest()) {
+              longest[0] = frontier.copy();
+            }
+          };
+      // A forged file name can give an end with more segments than the heap holds.
+      while (frontier.getSize() < end) {
+        long start = frontier.getSize();
+        scanSegment(
+            new PositionRange(
+                start,
+                Math.min(
+                    end,
+                    SegmentLayout.DEFAULT
+                        .getSegmentRange(start >>> SegmentLayout.DEFAULT.segmentLevel())
+                        .end())),
+            visitor);
+      }
+    } catch (DecodeException | VerificationException | InvariantViolation _) {
+      // The caller reports the difference between the result and end.
+    }
+    return longest[0].getSize() > head.size() ? longest[0].getTreeHead() : head;
+  }
+
+  /** Visits the entries up to the first one that no copy has, and then throws. */
+  private void scanSegment(PositionRange segment, EntryVisitor visitor) {
+    List<byte @Nullable []> entries =
+        Arrays.asList(new byte[(int) (segment.end() - segment.start())][]);
+    String archiveProblem = "";
+    for (Copy copy : copies) {
+      int firstMissingIndex = entries.indexOf(null);
+      if (firstMissingIndex < 0) {
+        break;
+      }
+      try {
+        copy.visitEntries(
+            new PositionRange(segment.start() + firstMissingIndex, segment.end()),
+            (position, entry) -> {
+              int index = (int) (position - segment.start());
+              if (entries.get(index) == null) {
+                entries.set(index, entry);
+              }
+            });
+      } catch (ArchiveUnavailableException exception) {
+        archiveProblem = "; " + exception.getMessage();
+      } catch (DecodeException
+          | VerificationException
+          | InvariantViolation
+          | UncheckedIOException _) {
+        // The next copy supplies the remaining entries.
+      }
+    }
+    long position = segment.start();
+    for (byte[] entry : entries) {
+      if (entry == null) {
+        throw new VerificationException(
+            "no source has an intact entry at position=%d; add a disk or a backup that has it%s"
+                .formatted(position, archiveProblem));
+      }
+      visitor.visitEntry(position++, entry);
+    }
+  }
+}
