@@ -100,7 +100,7 @@ public final class PendingRequest extends RequestCheck {
 
   /** Returns whether the own chain has recorded the key at {@code index}. Requires a check. */
   boolean isRecorded(int index, RecentTransferIds recentIds) {
-    return getPositions()[index] != TransferIdIndex.ABSENT
+    return TransferIdIndex.isRecorded(getPositions()[index])
         || recentIds.contains(getKeys().get(index));
   }
 

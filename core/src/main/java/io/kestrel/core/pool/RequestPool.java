@@ -236,7 +236,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
 
   /** Returns whether a certified batch that has not executed here records {@code key}. */
   public boolean isCertifiedUnexecuted(TransferKey key) {
-    return recentIds.contains(key) && recentIds.findPosition(key) == TransferIdIndex.ABSENT;
+    return recentIds.contains(key) && !TransferIdIndex.hasPosition(recentIds.findPosition(key));
   }
 
   /** Returns whether a proposed request needs no check, because its bank has just moved. */
@@ -506,10 +506,10 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     List<TransferKey> keys = pending.getKeys();
     for (int index = 0; index < Math.min(keys.size(), pending.submittedKeyCount); index++) {
       long position = pending.getPositions()[index];
-      if (position == TransferIdIndex.ABSENT && pending.hasLateListener) {
+      if (TransferIdIndex.isAbsent(position) && pending.hasLateListener) {
         position = recentIds.findPosition(keys.get(index));
       }
-      if (position >= 0) {
+      if (TransferIdIndex.hasPosition(position)) {
         positionsByKey.put(keys.get(index), position);
       }
     }

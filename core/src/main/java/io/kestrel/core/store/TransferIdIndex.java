@@ -4,7 +4,10 @@ import io.kestrel.protocol.transfer.TransferKey;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
-/** The position of every executed transfer ID. Only {@link #ABSENT} shows that an ID is new. */
+/**
+ * The position of every executed transfer ID. A look-up's result is a position or one of three
+ * negative constants, so callers test it with the predicates, and never by its sign.
+ */
 public interface TransferIdIndex {
   long ABSENT = -1;
 
@@ -17,9 +20,27 @@ public interface TransferIdIndex {
    */
   long UNRESOLVED = -3;
 
+  /** Returns whether an entry records the key, even if its position is unknown. */
+  static boolean isRecorded(long result) {
+    return hasPosition(result) || result == UNKNOWN_POSITION;
+  }
+
+  /** Returns whether the key is new. An unresolved key is neither absent nor recorded. */
+  static boolean isAbsent(long result) {
+    return result == ABSENT;
+  }
+
+  static boolean hasPosition(long result) {
+    return result >= 0;
+  }
+
+  static boolean isUnresolved(long result) {
+    return result == UNRESOLVED;
+  }
+
   static boolean hasUnresolved(long[] positions) {
     for (long position : positions) {
-      if (position == UNRESOLVED) {
+      if (isUnresolved(position)) {
         return true;
       }
     }

@@ -1,5 +1,6 @@
 package io.kestrel.core.verification;
 
+import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.transfer.Request;
@@ -87,7 +88,7 @@ public abstract class RequestCheck {
   public final Set<TransferKey> listIndexedLinkKeys() {
     Set<TransferKey> linkKeys = new HashSet<>();
     for (int index = submittedKeyCount; index < getPositions().length; index++) {
-      if (getPositions()[index] >= 0) {
+      if (TransferIdIndex.isRecorded(getPositions()[index])) {
         linkKeys.add(keys.get(index));
       }
     }

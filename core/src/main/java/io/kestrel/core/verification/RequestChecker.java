@@ -276,7 +276,7 @@ public final class RequestChecker<T extends RequestCheck> {
   private static void finishLookup(RequestCheck check) {
     long[] positions = check.getPositions();
     for (int keyIndex = 0; keyIndex < positions.length; keyIndex++) {
-      if (positions[keyIndex] == TransferIdIndex.UNRESOLVED) {
+      if (TransferIdIndex.isUnresolved(positions[keyIndex])) {
         check.lookupComplete = false;
         positions[keyIndex] = TransferIdIndex.ABSENT;
       }

@@ -73,7 +73,8 @@ public final class RequestKeys {
       if (!request.hasUetr(index)) {
         continue;
       }
-      if (positions[offset] < 0 && positions[linkOffset] != TransferIdIndex.ABSENT) {
+      if (!TransferIdIndex.isRecorded(positions[offset])
+          && !TransferIdIndex.isAbsent(positions[linkOffset])) {
         Stream.iterate(keys.get(linkOffset), UetrLinks::getNextLinkKey)
             .limit(UetrLinks.MAX_LINK_COUNT)
             .skip(1)
@@ -84,7 +85,10 @@ public final class RequestKeys {
     return laterKeys;
   }
 
-  /** Visits each key that the batch of {@code payload} records. */
+  /**
+   * Visits each key that the executed {@code payload} records. A certified payload must first pass
+   * {@code Ledger.removeVoidRequests}, since a void request records no key.
+   */
   public static void forEachNewKey(Payload payload, NewKeyVisitor visitor) {
     forEachNewKey(payload, _ -> {}, visitor);
   }

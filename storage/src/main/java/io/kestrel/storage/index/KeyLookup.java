@@ -52,9 +52,13 @@ final class KeyLookup {
     }
     if (!damagedRuns.isEmpty() || !excluded.containsAll(view.gaps)) {
       Arrays.setAll(
-          positions, index -> positions[index] < 0 ? TransferIdIndex.UNRESOLVED : positions[index]);
+          positions,
+          index ->
+              TransferIdIndex.isRecorded(positions[index])
+                  ? positions[index]
+                  : TransferIdIndex.UNRESOLVED);
     }
-    remoteReads.removeIf(read -> positions[read.keyIndex()] != TransferIdIndex.ABSENT);
+    remoteReads.removeIf(read -> !TransferIdIndex.isAbsent(positions[read.keyIndex()]));
     remoteReads.forEach(read -> positions[read.keyIndex()] = TransferIdIndex.UNRESOLVED);
     return new IdStore.Lookup(positions, remoteReads);
   }
@@ -88,7 +92,7 @@ final class KeyLookup {
   }
 
   private void readPosition(RunFile run, int index) {
-    if (positions[index] == TransferIdIndex.ABSENT) {
+    if (TransferIdIndex.isAbsent(positions[index])) {
       int offset = index * IdRows.WORD_COUNT;
       positions[index] =
           readCountsByBankId.merge(keys.get(index).bankId(), 1, Integer::sum) > maxReadCount

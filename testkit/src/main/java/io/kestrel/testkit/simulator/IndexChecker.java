@@ -35,10 +35,7 @@ public final class IndexChecker {
           && isHome(replica.getLedger().findBank(entry.bankId()), clusterId)
           && coverage.isComplete(entry.bankId())) {
         long[] actual =
-            replica
-                .getStateSync()
-                .getIdIndex()
-                .findPositions(entry.transfer().listKeys(entry.bankId()));
+            replica.getStateSync().getIdIndex().findPositions(listCoveredKeys(replica, entry));
         SimulationFailure.check(
             Arrays.stream(actual).noneMatch(found -> found == TransferIdIndex.ABSENT),
             "P4",

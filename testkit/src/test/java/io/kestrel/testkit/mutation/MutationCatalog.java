@@ -362,7 +362,7 @@ long getAcceptedHeight(int clusterId, CutId term) {
         new Mutation(
             "duplicate check skips the index",
             "core.pool.PendingRequest",
-            "return getPositions()[index] != TransferIdIndex.ABSENT || recentIds",
+            "return TransferIdIndex.isRecorded(getPositions()[index]) || recentIds",
             "return recentIds",
             createProposalDetector("REPLAYED_REQUEST"),
             "P4: "),

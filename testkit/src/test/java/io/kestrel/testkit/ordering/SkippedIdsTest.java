@@ -70,7 +70,8 @@ class SkippedIdsTest {
     ChainHarness harness = createHarness(network);
     harness.appendBatch(harness.createBatch(0, ChainHeights.EMPTY, 0, Payload.EMPTY));
     HistoryIndexer indexer = createIndexer(harness);
-    indexer.retainSkippedIds(harness.executor, source.executor.getExecutionPoint(), SNAPSHOT_SIZE);
+    indexer.retainSkippedIds(
+        harness.executor, source.executor.getExecutionPoint(), SNAPSHOT_SIZE, () -> {});
     indexer.recordRestore(0, SNAPSHOT_SIZE);
     indexer.flush(() -> {});
     harness.runDiskTasks();

@@ -148,7 +148,7 @@ public record SettlementLookups(
       findPosition(
           TransferKey.create(terms.submitterBankId(), terms.id()),
           position -> {
-            if (position == TransferIdIndex.ABSENT) {
+            if (TransferIdIndex.isAbsent(position)) {
               reply(absentAnswer);
             } else {
               steps.runOnWorker(
@@ -218,7 +218,7 @@ public record SettlementLookups(
     }
 
     private boolean isInPrefix(long position) {
-      return position >= 0 && position < ledgerSize;
+      return TransferIdIndex.hasPosition(position) && position < ledgerSize;
     }
 
     /** Passes on the position of {@code key}, or {@link TransferIdIndex#ABSENT}. */
@@ -228,7 +228,9 @@ public record SettlementLookups(
       List<TransferKey> keys = List.of(key);
       Consumer<long[]> finish =
           positions -> {
-            requireIndexed(positions[0] >= 0 || positions[0] == TransferIdIndex.ABSENT);
+            requireIndexed(
+                TransferIdIndex.hasPosition(positions[0])
+                    || TransferIdIndex.isAbsent(positions[0]));
             onFound.accept(positions[0]);
           };
       steps.runOnWorker(

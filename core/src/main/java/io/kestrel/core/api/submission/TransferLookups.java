@@ -84,7 +84,7 @@ public final class TransferLookups {
         positions -> {
           List<UUID> absentIds =
               absenceCandidates.stream()
-                  .filter(keyIndex -> positions[keyIndex] == TransferIdIndex.ABSENT)
+                  .filter(keyIndex -> TransferIdIndex.isAbsent(positions[keyIndex]))
                   .mapToObj(keys::get)
                   .map(key -> new UUID(key.idHigh(), key.idLow()))
                   .toList();
@@ -96,8 +96,7 @@ public final class TransferLookups {
     Consumer<long[]> finish =
         positions -> {
           // Beside a resolved key, an unresolved one stays undecided.
-          if (Arrays.stream(positions)
-              .allMatch(position -> position == TransferIdIndex.UNRESOLVED)) {
+          if (Arrays.stream(positions).allMatch(TransferIdIndex::isUnresolved)) {
             throw new CallException(
                 ErrorCode.CATCHING_UP,
                 "this replica cannot read the ID runs of bankId=%d now; use another replica"
@@ -126,7 +125,7 @@ public final class TransferLookups {
         Integer.toUnsignedLong(call.getFrame().getFindTransfers().getMaxEntryCount());
     long[] recorded =
         Arrays.stream(positions)
-            .filter(position -> position >= 0 && position < size)
+            .filter(position -> TransferIdIndex.hasPosition(position) && position < size)
             .sorted()
             .distinct()
             .limit(maxEntryCount == 0 ? positions.length : maxEntryCount)

@@ -91,7 +91,8 @@ public final class HistoryIndexer implements IndexCoverage {
     SkippedIds skipped = skippedIds;
     IdStore.Lookup lookup = store.findKeys(keys, skipped.positions(), maxReadCount);
     for (int index = 0; !skipped.keys().isEmpty() && index < keys.size(); index++) {
-      if (lookup.positions()[index] < 0 && skipped.keys().contains(keys.get(index))) {
+      if (!TransferIdIndex.hasPosition(lookup.positions()[index])
+          && skipped.keys().contains(keys.get(index))) {
         lookup.positions()[index] = TransferIdIndex.UNKNOWN_POSITION;
       }
     }
@@ -266,15 +267,21 @@ public final class HistoryIndexer implements IndexCoverage {
     return height != null && chains.getHeight(chains.getOwnClusterId()) >= height;
   }
 
-  /** Keeps the IDs of the own batches that a snapshot of {@code ledgerSize} is about to skip. */
-  public void retainSkippedIds(CutExecutor executor, ExecutionPoint point, long ledgerSize) {
+  /**
+   * Keeps the IDs of the own batches that a snapshot of {@code ledgerSize} is about to skip.
+   *
+   * @param restoreLedger puts the snapshot's state into the ledger. A request that is not void in
+   *     that state was not void when it executed, so its keys have entries.
+   */
+  public void retainSkippedIds(
+      CutExecutor executor, ExecutionPoint point, long ledgerSize, Runnable restoreLedger) {
     // No batch of this network has the IDs of a recovered prefix.
-    if (holdsOwnBatches(point) && !ledger.lacksRecoveredPrefix()) {
+    boolean isCovered = holdsOwnBatches(point) && !ledger.lacksRecoveredPrefix();
+    PositionRange gap = new PositionRange(entries.getSize(), ledgerSize);
+    restoreLedger.run();
+    if (isCovered) {
       long executedHeight = executor.getExecutedHeight(chains.getOwnClusterId());
-      skippedIds =
-          skippedIds.addRange(
-              new PositionRange(entries.getSize(), ledgerSize),
-              listSkippedKeys(executedHeight, point));
+      skippedIds = skippedIds.addRange(gap, listSkippedKeys(executedHeight, point));
     }
   }
 
@@ -287,7 +294,7 @@ public final class HistoryIndexer implements IndexCoverage {
         height <= lastHeight && keys.size() <= SkippedIds.MAX_KEY_COUNT;
         height++) {
       RequestKeys.forEachNewKey(
-          chains.loadPayload(chain.getLink(height)),
+          ledger.removeVoidRequests(chains.loadPayload(chain.getLink(height))),
           (bankId, idHigh, idLow, _) -> keys.add(new TransferKey(bankId, idHigh, idLow)));
     }
     return keys;

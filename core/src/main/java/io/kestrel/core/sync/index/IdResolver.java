@@ -167,7 +167,7 @@ public final class IdResolver implements TransferIdIndex {
             .flatMap(
                 lookup ->
                     IntStream.range(0, lookup.keys().size())
-                        .filter(index -> lookup.positions()[index] == UNRESOLVED)
+                        .filter(index -> TransferIdIndex.isUnresolved(lookup.positions()[index]))
                         .mapToObj(index -> new KeyReference(lookup, index)))
             .limit(MAX_STEP_KEY_COUNT)
             .toList();
@@ -211,7 +211,7 @@ public final class IdResolver implements TransferIdIndex {
     }
 
     void sendRequests() {
-      unsent.removeIf(read -> positions[read.keyIndex()] != UNRESOLVED);
+      unsent.removeIf(read -> !TransferIdIndex.isUnresolved(positions[read.keyIndex()]));
       if (unsent.isEmpty() && inFlightCount == 0) {
         finishStep(step, positions);
       }
@@ -255,8 +255,8 @@ public final class IdResolver implements TransferIdIndex {
     private void recordPosition(IdStore.RemoteRead read, long position) {
       unanswered.remove(read);
       int keyIndex = read.keyIndex();
-      if (positions[keyIndex] == UNRESOLVED
-          && (position != ABSENT
+      if (TransferIdIndex.isUnresolved(positions[keyIndex])
+          && (TransferIdIndex.isRecorded(position)
               || unanswered.stream().noneMatch(other -> other.keyIndex() == keyIndex))) {
         positions[keyIndex] = position;
       }

@@ -53,7 +53,8 @@ public final class SnapshotRestorer {
       byte[] bytes = storage.snapshots().read(sequence);
       if (bytes != null) {
         Snapshot snapshot = Snapshot.fromBytes(bytes);
-        restore(
+        restoreLedger(snapshot);
+        resumeExecution(
             snapshot,
             SnapshotManifest.compute(sequence, snapshot.frontier().getSize(), bytes, bytes.length),
             indexedSize,
@@ -115,9 +116,13 @@ public final class SnapshotRestorer {
             },
             manifest -> {
               if (snapshot.sequence() > schedule.getSequence()) {
-                indexer.retainSkippedIds(executor, snapshot.point(), snapshot.frontier().getSize());
-                restore(
-                    snapshot, manifest, storage.entries().getSize(), () -> indexer.flush(() -> {}));
+                long oldSize = storage.entries().getSize();
+                indexer.retainSkippedIds(
+                    executor,
+                    snapshot.point(),
+                    snapshot.frontier().getSize(),
+                    () -> restoreLedger(snapshot));
+                resumeExecution(snapshot, manifest, oldSize, () -> indexer.flush(() -> {}));
                 environment
                     .diagnostics()
                     .recordEvent(
@@ -138,11 +143,15 @@ public final class SnapshotRestorer {
     }
   }
 
-  private void restore(
-      Snapshot snapshot, SnapshotManifest manifest, long indexedSize, Runnable indexStep) {
-    long ledgerSize = snapshot.frontier().getSize();
+  private void restoreLedger(Snapshot snapshot) {
     storage.entries().reset(snapshot.frontier());
     ledger.restore(snapshot.ledgerState());
+  }
+
+  /** Follows {@link #restoreLedger}. */
+  private void resumeExecution(
+      Snapshot snapshot, SnapshotManifest manifest, long indexedSize, Runnable indexStep) {
+    long ledgerSize = snapshot.frontier().getSize();
     schedule.resetTo(snapshot.sequence(), snapshot.timestampMillis(), ledgerSize);
     // Before the executor's listeners run, so that none takes the index to be complete.
     indexer.recordRestore(indexedSize, ledgerSize);

@@ -1,0 +1,108 @@
+package io.kestrel.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.entry.EntryKeys;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.entry.TransferEntry;
+import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.protocol.transfer.Transfer;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** A region that skipped its own batches marks keys as if it had executed them. */
+class SkippedKeysTest extends MembershipScenario {
+  private static final String REGION = "sao-paulo";
+  private static final int BANK_ID = SimulatedBanks.getFirstBankId(SAO_PAULO);
+  private static final UUID TX_ID = new UUID(2, 1);
+
+  SkippedKeysTest() {
+    createNetwork(UnaryOperator.identity(), 4, 4, 4);
+    simulation.start();
+    saveTransfer(SAO_PAULO);
+  }
+
+  @Test
+  void secondUetrTakesTheLinkAfterASkippedOne() {
+    submitPayment(TX_ID, null);
+    Cancellable fault = cutLinks(/* isInbound= */ true);
+    submitPayment(new UUID(1, 1), TX_ID);
+    returnBySnapshot(fault);
+
+    submitPayment(new UUID(1, 2), TX_ID);
+
+    assertThat(listEntries(TX_ID)).map(TransferEntry::uetrLinkIndex).containsExactly(0, 1);
+    assertThat(listEntries(TX_ID))
+        .flatMap(entry -> EntryKeys.listKeys(entry.toBytes()))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void keyOfASkippedVoidRequestIsNew() {
+    Cancellable outboundFault = cutLinks(/* isInbound= */ false);
+    submitPayment(TX_ID, null);
+    for (int clusterId : List.of(FRANKFURT, SAO_PAULO)) {
+      simulation.await("the move", simulation.getOperator().moveBank(BANK_ID, clusterId), TIMEOUT);
+    }
+    simulation.runUntilVotersAreCurrent(TIMEOUT);
+    CompletableFuture<Cancellable> inboundFault = new CompletableFuture<>();
+    getLeader(FRANKFURT)
+        .getReplica()
+        .addChainListener(
+            (chain, _, payload) -> {
+              if (chain.getClusterId() == SAO_PAULO
+                  && !payload.requests().isEmpty()
+                  && !inboundFault.isDone()) {
+                inboundFault.complete(cutLinks(/* isInbound= */ true));
+              }
+            });
+    outboundFault.cancel();
+    returnBySnapshot(simulation.await("the void request's import", inboundFault, TIMEOUT));
+
+    submitPayment(new UUID(1, 1), TX_ID);
+
+    assertThat(listEntries(TX_ID)).map(TransferEntry::result).containsExactly(ResultCode.OK);
+  }
+
+  private void returnBySnapshot(Cancellable fault) {
+    interceptor.blockBackfillAndRuns();
+    simulation.runFor(LONG_OUTAGE);
+    saveTransfer(FRANKFURT);
+    simulation.runFor(LONG_OUTAGE);
+    fault.cancel();
+    simulation.runFor(TIME_TO_VOTE);
+    assertThat(simulation.getReplicas(SAO_PAULO))
+        .allMatch(voter -> getSyncStatus(voter).missingEntryCount() > 0);
+  }
+
+  private Cancellable cutLinks(boolean isInbound) {
+    return simulation
+        .getLinks()
+        .cutLinks(
+            (from, to) ->
+                from.region().equals(REGION) != isInbound
+                    && to.region().equals(REGION) == isInbound);
+  }
+
+  /** Submits once, without a client that would resend. */
+  private void submitPayment(UUID id, UUID alternateId) {
+    Transfer payment =
+        new Transfer(id, BANK_ID, 0, 10, "EUR", new byte[0]).withAlternateId(alternateId);
+    new FrameClient(simulation, getLeader(SAO_PAULO))
+        .authenticateBank(BANK_ID)
+        .submit(BANK_ID, List.of(payment));
+    simulation.runFor(Duration.ofSeconds(1));
+  }
+
+  private List<TransferEntry> listEntries(UUID alternateId) {
+    return simulation.getOrderChecker().getEntries().stream()
+        .filter(TransferEntry.class::isInstance)
+        .map(TransferEntry.class::cast)
+        .filter(entry -> alternateId.equals(entry.transfer().alternateId()))
+        .toList();
+  }
+}
