@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Submits one bank's transfers, and reads its accounts. */
 public final class BankClient extends AccountReader {
@@ -111,6 +112,25 @@ public final class BankClient extends AccountReader {
    */
   public CompletableFuture<Outcome> submit(Transfer transfer) {
     return submitTransfer(transfer, /* isResubmission= */ false);
+  }
+
+  /**
+   * Like {@link #submit}, for a transfer that is built from data which can become outdated, such as
+   * the {@link Directory}. A request for it is signed only while {@code sendCondition} holds.
+   * Otherwise it is refused with {@code BEHIND}, once no earlier request can record it.
+   *
+   * @param sendCondition runs on the connection's thread, and must neither block nor throw
+   */
+  public CompletableFuture<Outcome> submitWhile(Transfer transfer, BooleanSupplier sendCondition) {
+    requireSubmittable(requireNonNull(transfer, "transfer"));
+    return core.getSubmitter()
+        .submitWhile(
+            bank,
+            transfer,
+            keyPolicy,
+            resendCheck,
+            timeoutNanos,
+            requireNonNull(sendCondition, "sendCondition"));
   }
 
   /**

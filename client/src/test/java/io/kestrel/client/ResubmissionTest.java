@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -42,6 +43,23 @@ class ResubmissionTest extends ScriptedTestBase {
     getHome().regainQuorum();
 
     assertSaved(retry, Duration.ofSeconds(2));
+  }
+
+  @Test
+  void sendsNoHeldRetryWhoseConditionHasFailedMeanwhile() {
+    BankClient bank = openActiveBank();
+    getHome().loseQuorum();
+    assertUnknown(bank.withTimeout(TIMEOUT).submit(transfer));
+    AtomicBoolean isRecent = new AtomicBoolean(true);
+    CompletableFuture<Outcome> retry = bank.submitWhile(transfer, isRecent::get);
+    scheduler.advance(ClientSettings.DEFAULT.requestLifetime());
+
+    isRecent.set(false);
+    getHome().regainQuorum();
+
+    assertRefused(retry, ErrorCode.BEHIND, Duration.ofSeconds(5));
+    assertThat(isRecorded(transfer)).isFalse();
+    assertSaved(bank.submitWhile(transfer, () -> true), TIMEOUT);
   }
 
   @Test

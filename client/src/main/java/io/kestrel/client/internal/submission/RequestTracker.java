@@ -306,8 +306,16 @@ public final class RequestTracker {
     if (link == null) {
       return;
     }
+    for (Submission submission : request.listOpenSubmissions()) {
+      if (!submission.meetsSendCondition()) {
+        submission.finish(new Outcome.Unknown("not signed again, since its data is outdated"));
+      }
+    }
     try {
-      sendRequest(home, link, request.listOpenSubmissions());
+      List<Submission> open = request.listOpenSubmissions();
+      if (!open.isEmpty()) {
+        sendRequest(home, link, open);
+      }
       request.finish();
     } catch (CallFailedException exception) {
       request.completeAsUnknown(Failures.describe(exception.getFailure()));

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ final class Submission {
   private @Nullable Failure waitFailure;
   private @Nullable FormerKeys formerKeys;
   private @Nullable UUID aliasTargetId;
+  private BooleanSupplier sendCondition = () -> true;
   private long refusalSequence;
   private int readGapCount;
   private boolean isWithdrawn;
@@ -207,6 +209,16 @@ final class Submission {
 
   void markResubmission() {
     isResubmission = true;
+  }
+
+  /** Call it before the submission enters the inbox. */
+  void setSendCondition(BooleanSupplier condition) {
+    sendCondition = condition;
+  }
+
+  /** Returns whether a new request may carry the transfer now. */
+  boolean meetsSendCondition() {
+    return sendCondition.getAsBoolean();
   }
 
   boolean isSent() {

@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 
 /**
  * Collects transfers from any thread and batches them by bank.
@@ -47,6 +48,9 @@ public final class Submitter {
   private static final Failure OVERLOAD =
       Failures.create(
           ErrorCode.OVERLOADED, "not sent: %s; submit again later".formatted(OVERLOAD_CAUSE));
+
+  private static final Failure CONDITION_FAILED =
+      Failures.create(ErrorCode.BEHIND, "not sent: the data that it was built from is outdated");
 
   private final Scheduler scheduler;
   private final Executor connectionExecutor;
@@ -127,6 +131,28 @@ public final class Submitter {
             timeoutNanos,
             isResubmission,
             reporter));
+  }
+
+  /** Runs on any thread. */
+  public CompletableFuture<Outcome> submitWhile(
+      BankQueue bank,
+      Transfer transfer,
+      KeyPolicy keyPolicy,
+      ResendCheck resendCheck,
+      long timeoutNanos,
+      BooleanSupplier sendCondition) {
+    Submission submission =
+        new Submission(
+            bank,
+            transfer,
+            transfer,
+            keyPolicy,
+            resendCheck,
+            timeoutNanos,
+            /* isResubmission= */ false,
+            reporter);
+    submission.setSendCondition(sendCondition);
+    return addSubmission(submission);
   }
 
   /** Runs on any thread. */
@@ -323,8 +349,16 @@ public final class Submitter {
       limitedBanks.add(bank);
       return;
     }
-    tracker.sendOrRefuse(
-        session, link, bank.takeRequest(Math.min(allowedCount, settings.maxTransfersPerRequest())));
+    List<Submission> sendable = new ArrayList<>();
+    for (Submission submission :
+        bank.takeRequest(Math.min(allowedCount, settings.maxTransfersPerRequest()))) {
+      if (submission.meetsSendCondition()) {
+        sendable.add(submission);
+      } else {
+        scheduleRefusal(submission, CONDITION_FAILED);
+      }
+    }
+    tracker.sendOrRefuse(session, link, sendable);
     if (bank.getSize() > 0
         && !bank.canLingerBeforeHistoryCheck(settings.maxTransfersPerRequest())) {
       readyBanks.add(bank);
