@@ -24,8 +24,8 @@ import tools.jackson.databind.node.MissingNode;
     name = "status",
     description = {
       "Show what each voter of a region reports about its archive.",
-      "The exit code is 1 if one reports a problem, damage or a refill, or may have missed a"
-          + " change."
+      "The exit code is 1 if one reports a problem, damage, a refill or a read-back, or may have"
+          + " missed a change."
     },
     footer = "%nExample:%n  kestrel archive status --region lagos --profile operator.toml")
 final class ArchiveStatusCommand implements Callable<Integer> {
@@ -119,7 +119,8 @@ final class ArchiveStatusCommand implements Callable<Integer> {
         node.path("retention_floor").asLong(0),
         node.path("overdue_entry_count").asLong(0),
         node.path("refill_entry_count").asLong(0),
-        node.path("damaged_range_count").asInt(0));
+        node.path("damaged_range_count").asInt(0),
+        node.path("unverified_entry_count").asLong(0));
   }
 
   static String describeProblem(ArchiveStatus status) {
@@ -129,8 +130,12 @@ final class ArchiveStatusCommand implements Callable<Integer> {
     if (status.refillEntryCount() > 0) {
       return status.refillEntryCount() + " entries are left to refill; keep the former archive";
     }
-    return status.damagedRangeCount() > 0
-        ? status.damagedRangeCount() + " damaged ranges await repair"
+    if (status.damagedRangeCount() > 0) {
+      return status.damagedRangeCount() + " damaged ranges await repair";
+    }
+    return status.unverifiedEntryCount() > 0
+        ? status.unverifiedEntryCount()
+            + " entries are left to read back; keep the disks of retired regions and removed voters"
         : "";
   }
 }

@@ -35,6 +35,7 @@ import picocli.CommandLine.Option;
     footer = "%nExample:%n  kestrel status --profile operator.toml")
 public final class StatusCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
 
   /**
    * How long another region has to list the regions, once the profile's own has too few voters for
@@ -100,6 +101,7 @@ public final class StatusCommand implements Callable<Integer> {
         var _ = session.getClusterId();
       }
       long minLedgerSize = -1;
+      long nextProgressNanos = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
       while (true) {
         Poll poll =
             options.hasRegion()
@@ -120,9 +122,24 @@ public final class StatusCommand implements Callable<Integer> {
           options.output.print(statuses, RegionStatus.formatAll(statuses));
           return succeeded ? ExitCode.OK : ExitCode.SOFTWARE;
         }
+        if (System.nanoTime() - nextProgressNanos >= 0) {
+          nextProgressNanos = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
+          printProgress(statuses);
+        }
         Thread.sleep(POLL_INTERVAL);
       }
     }
+  }
+
+  private void printProgress(List<RegionStatus> statuses) {
+    statuses.stream()
+        .flatMap(status -> status.voters().stream().filter(voter -> !voter.isHealthy()).limit(1))
+        .forEach(
+            voter ->
+                options.output.printProgress(
+                    "Waiting for %s (%s) %s"
+                        .formatted(voter.name(), voter.role(), voter.describeProblems())
+                        .strip()));
   }
 
   /** A liar and a lagging voter can agree on an old list of regions, so a newer one replaces it. */

@@ -157,7 +157,7 @@ public final class ChangeAssessor {
     if (!membership.view().getStoresHistory()) {
       return new ChangeProgress(
           State.WAITING,
-          "%s no longer votes. Keep it running, and keep its disk: %d voter(s) confirm that they store the whole history, expected %d."
+          "%s no longer votes. Keep it running, and keep its disk: %d voter(s) confirm that they store the whole history, expected %d. If the region has an archive, `kestrel archive status` shows its read-back."
               .formatted(name, membership.storingVoterCount(), source.getWeakQuorumSize()));
     }
     Optional<MemberStatus> retiring = MembershipViews.findMember(cluster, name);

@@ -17,9 +17,15 @@ public interface ArchiveStore {
   /** {@code version} is empty in a store without versions. */
   record CreatedObject(String key, String version) {}
 
-  /** Opens stores. Thread-safe. */
+  /** Opens stores, and keeps the findings about them on the local disk. Thread-safe. */
   interface Factory {
     ArchiveStore openStore(ArchiveLocation location);
+
+    /** Returns {@link ArchiveFindings#NONE} if their file is absent or damaged. */
+    ArchiveFindings readFindings();
+
+    /** Replaces the findings durably. Calls must not overlap. */
+    void writeFindings(ArchiveFindings findings);
   }
 
   /** A segment whose entries and nodes are verified as they are read. */

@@ -172,7 +172,7 @@ public final class StateSync implements ExecutionListener {
             storage,
             ledger,
             () -> isCompleteVoter(ledger.findMember(settings.clusterId(), identityKey)),
-            this::isArchiveIntact,
+            new DroppedPrefix(),
             workers);
     client = new SyncClient(environment);
     idResolver = new IdResolver(indexer, ledger, directory, client, environment);
@@ -467,10 +467,6 @@ public final class StateSync implements ExecutionListener {
         && (archiveSync.getStatus().retentionFloor() == 0 || indexer.countUnindexedEntries() == 0);
   }
 
-  private boolean isArchiveIntact() {
-    return archiveSync.isArchiveIntact();
-  }
-
   private boolean holdsWholeHistory() {
     return entryBackfill.isComplete()
         && archiveSync.isComplete()
@@ -487,6 +483,23 @@ public final class StateSync implements ExecutionListener {
     indexer.recordMissing(entryBackfill.getMissingPositions());
     indexer.indexStoredEntries(
         entryBackfill.getMissingPositions(), fetchedRunPositions, runMaintenance::isOverdue);
+  }
+
+  private final class DroppedPrefix implements StoredHistory.DroppedPrefix {
+    @Override
+    public boolean isArchiveIntact() {
+      return archiveSync.isArchiveIntact();
+    }
+
+    @Override
+    public boolean isReadBackComplete(long ledgerSize) {
+      return archiveSync.isReadBackComplete(ledgerSize);
+    }
+
+    @Override
+    public boolean confirmDroppedPrefix() {
+      return archiveSync.confirmDroppedPrefix();
+    }
   }
 
   private final class LocalHistory implements ArchiveSync.LocalHistory {

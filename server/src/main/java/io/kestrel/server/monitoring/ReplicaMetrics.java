@@ -175,6 +175,10 @@ public final class ReplicaMetrics {
         "kestrel_archive_damaged_ranges",
         "The archived ranges that await repair.",
         archive.damagedRangeCount());
+    page.addValue(
+        "kestrel_archive_unverified_entries",
+        "The dropped entries that must be read back before a disk is released.",
+        archive.unverifiedEntryCount());
   }
 
   private void addDivergenceMetrics(MetricsPage page, DivergenceStatus divergence) {

@@ -1,13 +1,17 @@
 package io.kestrel.storage.archive;
 
+import io.kestrel.core.store.ArchiveFindings;
 import io.kestrel.core.store.ArchiveStore;
 import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.command.ArchiveLocation;
 import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.storage.disk.ByteRangeSource;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
+import io.kestrel.storage.disk.FileReplacement;
+import io.kestrel.storage.disk.Frames;
 import io.kestrel.storage.entries.LruCache;
 import io.kestrel.storage.entries.SealedSegmentReader;
 import io.kestrel.storage.entries.SealedSegmentWriter;
@@ -26,6 +30,7 @@ public final class ObjectArchives implements ArchiveStore.Factory {
 
   private static final int CACHED_CATALOG_COUNT = 32;
   private static final String UPLOAD_SUFFIX = ".upload";
+  private static final String FINDINGS_FILE_NAME = "archive-findings";
 
   private final Function<ArchiveLocation, ObjectStore> stores;
   private final Directory uploadDirectory;
@@ -36,7 +41,7 @@ public final class ObjectArchives implements ArchiveStore.Factory {
   private final LruCache<StoredObject, SealedSegmentReader> readers =
       new LruCache<>(CACHED_INDEX_COUNT);
 
-  /** {@code uploadDirectory} holds each segment while it is collected. */
+  /** {@code uploadDirectory} holds each segment while it is collected, and the findings. */
   public ObjectArchives(
       Function<ArchiveLocation, ObjectStore> stores,
       Directory uploadDirectory,
@@ -50,6 +55,22 @@ public final class ObjectArchives implements ArchiveStore.Factory {
   @Override
   public ArchiveStore openStore(ArchiveLocation location) {
     return new Store(stores.apply(location));
+  }
+
+  @Override
+  public ArchiveFindings readFindings() {
+    byte[] content = uploadDirectory.readFile(FINDINGS_FILE_NAME);
+    ByteReader body = content == null ? null : Frames.decode(content, 0, /* seed= */ 0);
+    return body == null ? ArchiveFindings.NONE : ArchiveFindings.decode(body);
+  }
+
+  @Override
+  public void writeFindings(ArchiveFindings findings) {
+    FileReplacement.replaceFile(
+        uploadDirectory,
+        FINDINGS_FILE_NAME,
+        FINDINGS_FILE_NAME + ".tmp",
+        file -> file.write(0, Frames.encode(/* seed= */ 0, findings)));
   }
 
   private final class Store implements ArchiveStore {

@@ -37,7 +37,7 @@ final class ArchiveFaults {
     ArchiveLocation location = locations.get(random.nextInt(locations.size()));
     int clusterId = requireNonNull(clusterIdsByLocation.get(location));
     SimulatedObjectStore store = archives.getStore(location);
-    int kind = random.nextInt(losesData && clusterId < regionCount - 1 ? 12 : 7);
+    int kind = random.nextInt(losesData && clusterId < regionCount - 1 ? 14 : 7);
     simulation
         .getLog()
         .createDiagnostics("faults")
@@ -53,6 +53,8 @@ final class ArchiveFaults {
       }
       case 7, 8 -> store.damageObject("segment-", random);
       case 9, 10 -> store.damageObject("run-", random);
+      case 11 -> store.makeObjectUnreadable("segment-", random);
+      case 12 -> store.makeObjectUnreadable("run-", random);
       default -> store.deleteObjects("");
     }
   }

@@ -7,9 +7,11 @@ import io.kestrel.storage.archive.ObjectStore;
 import io.kestrel.storage.disk.ByteRangeSource;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,9 @@ public final class SimulatedObjectStore implements ObjectStore {
 
   /** Each object as it was created, whatever fault has changed it since. */
   private final Map<String, byte[]> createdObjects = new HashMap<>();
+
+  private final Set<String> unreadableNames = new HashSet<>();
+  private final Set<String> readNames = new HashSet<>();
 
   private boolean isDown;
   private boolean isFull;
@@ -39,6 +44,26 @@ public final class SimulatedObjectStore implements ObjectStore {
 
   public void deleteObjects(String prefix) {
     objects.keySet().removeIf(name -> name.startsWith(prefix));
+    unreadableNames.removeIf(name -> name.startsWith(prefix));
+  }
+
+  /** Makes each read of one object whose name has {@code prefix} fail, if there is one. */
+  public void makeObjectUnreadable(String prefix, RandomGenerator random) {
+    List<String> names = listNames(prefix);
+    if (!names.isEmpty()) {
+      unreadableNames.add(names.get(random.nextInt(names.size())));
+    }
+  }
+
+  public void makeObjectsReadable() {
+    unreadableNames.clear();
+  }
+
+  /** Returns the names of the objects that have been read since the previous call. */
+  public Set<String> takeReadNames() {
+    Set<String> names = Set.copyOf(readNames);
+    readNames.clear();
+    return names;
   }
 
   /** Deletes, truncates or changes one object whose name has {@code prefix}, if there is one. */
@@ -67,7 +92,9 @@ public final class SimulatedObjectStore implements ObjectStore {
   }
 
   public boolean isIntact(String name) {
-    return objects.containsKey(name) && Arrays.equals(objects.get(name), createdObjects.get(name));
+    return !unreadableNames.contains(name)
+        && objects.containsKey(name)
+        && Arrays.equals(objects.get(name), createdObjects.get(name));
   }
 
   @Override
@@ -80,6 +107,8 @@ public final class SimulatedObjectStore implements ObjectStore {
   @Override
   public byte @Nullable [] readRange(String name, long offset, int length) {
     requireAvailable(isDown, "down");
+    requireAvailable(unreadableNames.contains(name), "unable to read object=" + name);
+    readNames.add(name);
     byte[] bytes = objects.get(name);
     return bytes == null ? null : ByteRangeSource.wrap(bytes).read(offset, length);
   }

@@ -50,10 +50,26 @@ final class ArchiveMutations {
         new Mutation(
             "archive: a damaged one allows a retirement",
             "core.sync.history.StoredHistory",
-            "isArchiveIntact.getAsBoolean()",
+            "droppedPrefix.isArchiveIntact()",
             "true",
             createFaultDetector("regionWithTheLastCopyIsNotRetiredBeforeTheRefill"),
             "retirement"),
+        new Mutation(
+            "archive: an unread one releases a retired region",
+            "core.sync.history.StoredHistory",
+            "droppedPrefix.isReadBackComplete(ledgerSize)",
+            "true",
+            Detector.create(
+                "simulator.ArchiveReleaseTest", "retiredRegionIsReleasedOnlyAfterAFullReadBack"),
+            "read back"),
+        new Mutation(
+            "archive: an unread one releases a silent voter",
+            "core.sync.history.StoredHistory",
+            "droppedPrefix.confirmDroppedPrefix()",
+            "true",
+            Detector.create(
+                "simulator.ArchiveReleaseTest", "silentVoterIsReleasedOnlyAfterAFullReadBack"),
+            "read back"),
         new Mutation(
             "archive: a record alone allows a deletion",
             "core.sync.archive.HistoryPruner",

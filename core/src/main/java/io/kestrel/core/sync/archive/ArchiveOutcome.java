@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The result of a task that uses an archive.
  *
  * @param value null if it failed
- * @param isDamaged whether it found an object absent or invalid
+ * @param isDamaged whether it found an object absent, invalid or unreadable
  */
 record ArchiveOutcome<T>(@Nullable T value, boolean isDamaged, String problem) {
   static <T> ArchiveOutcome<T> runTask(Supplier<T> task) {

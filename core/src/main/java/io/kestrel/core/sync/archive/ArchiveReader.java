@@ -36,9 +36,7 @@ final class ArchiveReader {
     this.context = context;
   }
 
-  /**
-   * Returns a position at which a read has failed its verification, or {@link Entry#NO_POSITION}.
-   */
+  /** Returns a position at which a read has failed, or {@link Entry#NO_POSITION}. */
   long takeSuspectPosition() {
     return suspectPosition.getAndSet(Entry.NO_POSITION);
   }
@@ -158,9 +156,7 @@ final class ArchiveReader {
         if (outcome.value() != null) {
           return outcome.value();
         }
-        if (outcome.isDamaged()) {
-          suspectPosition.set(position);
-        }
+        suspectPosition.set(position);
       }
     }
     throw new ArchiveUnavailableException("no archive serves position=" + position, null);

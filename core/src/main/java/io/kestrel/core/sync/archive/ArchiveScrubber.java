@@ -7,12 +7,9 @@ import io.kestrel.ledger.Archive;
 import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.protocol.entry.Entry;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -26,26 +23,24 @@ final class ArchiveScrubber {
   private static final long BYTES_PER_SECOND = 256_000;
 
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long RECHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final ArchiveContext context;
   private final ArchiveReader reader;
-  private final NavigableMap<Long, ArchivedRange> damagedByStart = new TreeMap<>();
+  private final DurableFindings findings;
   private final Deque<ArchiveObject> remainingObjects = new ArrayDeque<>();
   private @Nullable ArchivedRange scrubbedRange;
   private long suspectPosition = Entry.NO_POSITION;
   private long nextScrubNanos = Long.MIN_VALUE;
   private long nextSampleNanos = Long.MIN_VALUE;
+  private long nextRecheckNanos = Long.MIN_VALUE;
+  private int recheckCount;
   private boolean isRunning;
 
-  ArchiveScrubber(ArchiveContext context, ArchiveReader reader) {
+  ArchiveScrubber(ArchiveContext context, ArchiveReader reader, DurableFindings findings) {
+    this.findings = findings;
     this.context = context;
     this.reader = reader;
-  }
-
-  /** Returns them in ascending order. */
-  Collection<ArchivedRange> listDamagedRanges() {
-    damagedByStart.values().removeIf(range -> !isRecorded(range));
-    return damagedByStart.values();
   }
 
   void startNextStep() {
@@ -56,8 +51,13 @@ final class ArchiveScrubber {
     ArchivedRange suspect =
         archive.findRange(suspectPosition >= 0 ? suspectPosition : reader.takeSuspectPosition());
     suspectPosition = Entry.NO_POSITION;
-    if (suspect != null && !damagedByStart.containsKey(suspect.start())) {
+    List<ArchivedRange> damagedRanges = findings.listDamagedRanges();
+    if (suspect != null && !findings.isDamaged(suspect)) {
       verifyRange(archive, suspect);
+    } else if (!damagedRanges.isEmpty() && context.getNowNanos() >= nextRecheckNanos) {
+      // An operator may have restored a damaged range, or made it readable again.
+      nextRecheckNanos = context.getNowNanos() + RECHECK_INTERVAL_NANOS;
+      verifyRange(archive, damagedRanges.get(Math.floorMod(recheckCount++, damagedRanges.size())));
     } else if (context.getNowNanos() >= nextSampleNanos) {
       sampleSegment(archive);
     } else if (context.getNowNanos() >= nextScrubNanos) {
@@ -72,7 +72,7 @@ final class ArchiveScrubber {
             range,
             outcome -> {
               if (outcome.value() != null) {
-                damagedByStart.remove(range.start(), range);
+                findings.setDamaged(range, false);
               }
               finishStep(range, outcome);
             });
@@ -94,8 +94,7 @@ final class ArchiveScrubber {
                 .hasSegment(range, position >>> context.getSegmentLevel()),
         outcome -> {
           isRunning = false;
-          // An operator may have restored a damaged range.
-          if (Objects.equals(outcome.value(), damagedByStart.containsKey(range.start()))) {
+          if (Objects.equals(outcome.value(), true) == findings.isDamaged(range)) {
             verifyRange(archive, range);
           }
         });
@@ -103,7 +102,9 @@ final class ArchiveScrubber {
 
   /** It starts at a random range, so that frequent restarts leave no part unread. */
   private void scrubNextObject(Archive archive) {
-    if (scrubbedRange == null || remainingObjects.isEmpty() || !isRecorded(scrubbedRange)) {
+    if (scrubbedRange == null
+        || remainingObjects.isEmpty()
+        || !findings.isRecorded(scrubbedRange)) {
       long position =
           scrubbedRange == null
               ? drawPosition()
@@ -130,9 +131,8 @@ final class ArchiveScrubber {
 
   private void finishStep(ArchivedRange range, ArchiveOutcome<Long> outcome) {
     isRunning = false;
-    if (outcome.isDamaged()
-        && isRecorded(range)
-        && damagedByStart.put(range.start(), range) == null) {
+    if (outcome.isDamaged() && findings.isRecorded(range) && !findings.isDamaged(range)) {
+      findings.setDamaged(range, true);
       context
           .environment()
           .diagnostics()
@@ -148,10 +148,5 @@ final class ArchiveScrubber {
 
   private long drawPosition() {
     return context.environment().random().nextLong(context.getHistory().heldSize());
-  }
-
-  private boolean isRecorded(ArchivedRange range) {
-    Archive archive = context.getHistory().archive();
-    return archive != null && range.equals(archive.findRange(range.start()));
   }
 }

@@ -10,6 +10,8 @@ package io.kestrel.core.sync.archive;
  * @param overdueEntryCount the entries that are older than the retention, and cannot be dropped yet
  * @param refillEntryCount the dropped entries that the region's current store has yet to get
  * @param damagedRangeCount the recorded ranges that this replica has found damaged
+ * @param unverifiedEntryCount the dropped entries that this replica must read back before the disks
+ *     of a retired region or a removed voter are released
  */
 public record ArchiveStatus(
     String location,
@@ -19,4 +21,5 @@ public record ArchiveStatus(
     long retentionFloor,
     long overdueEntryCount,
     long refillEntryCount,
-    int damagedRangeCount) {}
+    int damagedRangeCount,
+    long unverifiedEntryCount) {}

@@ -9,6 +9,7 @@ import io.kestrel.ledger.RegionHistory;
 import io.kestrel.protocol.command.HistoryStatement;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.entry.Entry;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -41,19 +42,26 @@ public final class ArchiveSync {
   private final LocalHistory local;
   private final ArchiveMonitor monitor;
   private final ArchiveReader reader;
+  private final DurableFindings findings;
   private final ArchiveScrubber scrubber;
+  private final DepartureCheck departures;
   private final HistorySigner signer;
   private final HistoryCertifier certifier;
   private final HistoryPruner pruner;
   private final RootBackfill roots;
   private final BalanceIndexBackfill balances;
 
+  /** Covers what this disk holds below the floor, once this replica has left. */
+  private @Nullable PrefixReadBack expiredDataReadBack;
+
   public ArchiveSync(ArchiveContext context, HistoryIndexer indexer, LocalHistory local) {
     this.context = context;
     this.local = local;
     monitor = new ArchiveMonitor(context);
     reader = new ArchiveReader(context);
-    scrubber = new ArchiveScrubber(context, reader);
+    findings = new DurableFindings(context);
+    scrubber = new ArchiveScrubber(context, reader, findings);
+    departures = new DepartureCheck(context, reader, findings);
     signer = new HistorySigner(context, this::isReady, local::confirmSize);
     certifier =
         new HistoryCertifier(
@@ -74,6 +82,8 @@ public final class ArchiveSync {
   public void onRestored() {
     pruner.onRestored();
     roots.onRestored();
+    departures.onRestored();
+    expiredDataReadBack = null;
   }
 
   public void onTick() {
@@ -98,7 +108,11 @@ public final class ArchiveSync {
     if (isReady) {
       scrubber.startNextStep();
     }
-    certifier.onTick(isReady, scrubber.listDamagedRanges());
+    departures.onTick(isReady);
+    if (context.findConfiguration() != null) {
+      expiredDataReadBack = null;
+    }
+    certifier.onTick(isReady, findings.listDamagedRanges());
   }
 
   /**
@@ -116,14 +130,41 @@ public final class ArchiveSync {
     return history.getRetentionFloor() == 0
         || (history.holdsDroppedPrefix()
             && monitor.getProblem().isEmpty()
-            && scrubber.listDamagedRanges().isEmpty());
+            && findings.listDamagedRanges().isEmpty());
   }
 
   /**
-   * Returns whether this disk has data below the floor, which the other voters may have dropped.
+   * Returns whether the archive has been read back since each departure that a confirmation of
+   * {@code ledgerSize} may release: a retirement, and for a dropped prefix also a removal.
+   */
+  public boolean isReadBackComplete(long ledgerSize) {
+    long floor = context.getHistory().getRetentionFloor();
+    return floor == 0
+        || (!departures.awaitsRetirement() && (ledgerSize > floor || !departures.awaitsRemoval()));
+  }
+
+  /** Returns whether the dropped prefix is known to outlive the disks of the removed voters. */
+  public boolean confirmDroppedPrefix() {
+    return context.getHistory().getRetentionFloor() == 0
+        || !departures.reliesOnArchive()
+        || (isArchiveIntact() && !departures.awaitsRemoval());
+  }
+
+  /**
+   * Returns whether this disk has data below the floor, which the other voters may have dropped,
+   * and which it has not read back from the archive. Continues that read-back, so it is called only
+   * after this replica has left.
    */
   public boolean holdsExpiredData() {
-    return pruner.holdsExpiredData();
+    long position = pruner.findExpiredPosition();
+    if (position == Entry.NO_POSITION) {
+      return false;
+    }
+    if (expiredDataReadBack == null) {
+      expiredDataReadBack = new PrefixReadBack(context, reader, position);
+    }
+    expiredDataReadBack.verifyNextRange();
+    return expiredDataReadBack.countRemainingEntries() > 0;
   }
 
   /** Returns the record that this replica should submit, or null. */
@@ -165,7 +206,8 @@ public final class ArchiveSync {
             ? 0
             : Math.max(0, context.signer().ledger().getSize() - floor - retainedCount),
         Math.max(0, history.droppedSize() - history.heldSize()),
-        scrubber.listDamagedRanges().size());
+        findings.listDamagedRanges().size(),
+        departures.countUnverifiedEntries());
   }
 
   private boolean isReady() {

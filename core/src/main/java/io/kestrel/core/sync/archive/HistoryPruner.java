@@ -10,6 +10,7 @@ import io.kestrel.core.store.RunManifest;
 import io.kestrel.ledger.Archive;
 import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.protocol.command.IdRun;
+import io.kestrel.protocol.entry.Entry;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -79,11 +80,14 @@ final class HistoryPruner {
   }
 
   /**
-   * Returns whether the disk has entries or ID runs that the retention floor no longer requires.
+   * Returns a position in the first archived range of which the disk has entries or an ID run that
+   * the retention floor no longer requires, or {@link Entry#NO_POSITION}.
    */
-  boolean holdsExpiredData() {
+  long findExpiredPosition() {
     long floor = getLedgerFloor();
-    return entries.getFirstFilePosition() < floor || findExpiredRun(floor) != null;
+    IdRun run = findExpiredRun(floor);
+    long position = Math.min(entries.getFirstFilePosition(), run == null ? floor : run.end() - 1);
+    return position < floor ? position : Entry.NO_POSITION;
   }
 
   void pinNextRoots() {

@@ -49,6 +49,7 @@ public final class ClusterHistoryPoll {
         confirmedCount += confirmations.hasConfirmed(key) ? 1 : 0;
       }
     }
-    return confirmedCount >= configuration.getWeakQuorumSize();
+    return confirmedCount >= configuration.getWeakQuorumSize()
+        && storedHistory.confirmDroppedPrefix();
   }
 }

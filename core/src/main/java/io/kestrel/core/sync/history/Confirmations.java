@@ -6,9 +6,12 @@ import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.core.sync.request.RequestOutcome;
 import io.kestrel.core.sync.request.SyncClient;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.membership.Voter;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -33,9 +36,20 @@ public final class Confirmations {
   }
 
   /** Drops all confirmations, and the answers to requests in flight. */
-  void clear() {
+  public void clear() {
     requestNanosByConfirmedVoter.clear();
     clearCount++;
+  }
+
+  /** Asks the voters other than {@code ownKey}, and returns whether f + 1 have just confirmed. */
+  public boolean pollVoters(Configuration configuration, PublicKey ownKey, SyncRequest request) {
+    List<PublicKey> voters =
+        configuration.voters().stream()
+            .map(Voter::getIdentityKey)
+            .filter(key -> !key.equals(ownKey))
+            .toList();
+    voters.forEach(voter -> renewConfirmation(voter, request, () -> {}));
+    return voters.stream().filter(this::hasConfirmed).count() >= configuration.getWeakQuorumSize();
   }
 
   boolean hasConfirmed(PublicKey voter) {

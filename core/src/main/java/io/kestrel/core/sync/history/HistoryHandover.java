@@ -39,7 +39,7 @@ public final class HistoryHandover {
   private final Confirmations confirmations;
   private final RemainingClusters remainingClusters;
 
-  /** Whether the disk has data below the retention floor, which some region must then confirm. */
+  /** Whether the disk has unverified data below the floor, which some region must then confirm. */
   private final BooleanSupplier holdsExpiredData;
 
   private final Confirmations prefixConfirmations;
@@ -129,13 +129,24 @@ public final class HistoryHandover {
       var prefixRequest =
           new SyncRequest.ConfirmStored(getOwnCluster().getHistory().getRetentionFloor());
       ledger.getTopology().clusterIds().stream()
-          .flatMap(this::streamVoters)
+          .flatMap(this::streamPrefixWitnesses)
           .forEach(
               voter ->
                   prefixConfirmations.renewConfirmation(
                       voter, prefixRequest, this::countConfirmations));
     }
     pollNextRetirement();
+  }
+
+  /**
+   * An archive is read back only for a removal in its own cluster, and only by a voter that has
+   * executed that. Another cluster counts if it stores everything.
+   */
+  private Stream<PublicKey> streamPrefixWitnesses(int clusterId) {
+    boolean storesPrefix =
+        ledger.getClusters().get(clusterId).getHistory().getRetentionFloor() == 0;
+    return streamVoters(clusterId)
+        .filter(voter -> storesPrefix || confirmations.hasConfirmed(voter));
   }
 
   /** Asks a cluster that stores the history about one that has not confirmed it, in rotation. */

@@ -13,11 +13,20 @@ import java.util.function.BooleanSupplier;
  * a flush, so that its repetition succeeds. Used on the replica thread.
  */
 public final class StoredHistory {
+  /** What this replica knows about the entries that its region has dropped. */
+  public interface DroppedPrefix {
+    boolean isArchiveIntact();
+
+    boolean isReadBackComplete(long ledgerSize);
+
+    boolean confirmDroppedPrefix();
+  }
+
   private final int ownClusterId;
   private final ReplicaStorage storage;
   private final Ledger ledger;
   private final BooleanSupplier isCompleteVoter;
-  private final BooleanSupplier isArchiveIntact;
+  private final DroppedPrefix droppedPrefix;
   private final Workers workers;
   private long durableSize;
   private boolean flushRequested;
@@ -34,9 +43,9 @@ public final class StoredHistory {
       ReplicaStorage storage,
       Ledger ledger,
       BooleanSupplier isCompleteVoter,
-      BooleanSupplier isArchiveIntact,
+      DroppedPrefix droppedPrefix,
       Workers workers) {
-    this.isArchiveIntact = isArchiveIntact;
+    this.droppedPrefix = droppedPrefix;
     this.ownClusterId = ownClusterId;
     this.storage = storage;
     this.ledger = ledger;
@@ -63,7 +72,10 @@ public final class StoredHistory {
         : new SyncResponse.Unavailable();
   }
 
-  /** Confirms the history up to the own cluster's latest epoch, and up to every retirement. */
+  /**
+   * Confirms the history up to the own cluster's latest epoch, and up to every retirement. That
+   * includes the dropped prefix, while a removed voter may hold a part of it.
+   */
   public boolean confirmDepartures() {
     if (!isCompleteVoter.getAsBoolean()) {
       return false;
@@ -72,10 +84,14 @@ public final class StoredHistory {
         ledger.getClusters().stream()
             .mapToLong(ClusterState::getRetirementPosition)
             .reduce(ledger.getClusters().get(ownClusterId).getEpochStartPosition(), Math::max);
-    return confirmLocalSize(lastPosition + 1) instanceof SyncResponse.Stored;
+    return confirmLocalSize(lastPosition + 1) instanceof SyncResponse.Stored
+        && confirmDroppedPrefix();
   }
 
-  /** Confirms the archive too, on which the retirement of another region relies. */
+  boolean confirmDroppedPrefix() {
+    return droppedPrefix.confirmDroppedPrefix();
+  }
+
   public SyncResponse confirmRetirement(int clusterId) {
     ClusterState cluster = ledger.findCluster(clusterId);
     return cluster != null && cluster.getStatus() == ClusterStatus.RETIRED
@@ -83,8 +99,9 @@ public final class StoredHistory {
         : new SyncResponse.Unavailable();
   }
 
+  /** Confirms the archive too, on which the retirement of another region relies. */
   public SyncResponse confirmSize(long ledgerSize) {
-    return isArchiveIntact.getAsBoolean()
+    return droppedPrefix.isArchiveIntact() && droppedPrefix.isReadBackComplete(ledgerSize)
         ? confirmLocalSize(ledgerSize)
         : new SyncResponse.Unavailable();
   }
