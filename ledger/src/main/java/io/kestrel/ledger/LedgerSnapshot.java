@@ -35,16 +35,22 @@ public final class LedgerSnapshot implements Encodable {
    * Decodes bytes whose hash is certified or checksummed; it checks their form, not their sense.
    */
   public static LedgerSnapshot decode(ByteReader reader) {
+    int formatVersion = readFormatVersion(reader);
+    return new LedgerSnapshot(
+        reader.readNonNegativeLong("size"),
+        Governance.decode(reader, formatVersion),
+        Registry.Image.decode(reader, formatVersion));
+  }
+
+  /** Reads the first byte of an encoding, and throws if that version is unknown. */
+  public static int readFormatVersion(ByteReader reader) {
     int formatVersion = reader.readByte();
     if (formatVersion < 1 || formatVersion > VERSION) {
       throw new DecodeException(
           "ledger snapshot has version=%d, expected 1 to %d; install a newer version of Kestrel"
               .formatted(formatVersion, VERSION));
     }
-    return new LedgerSnapshot(
-        reader.readNonNegativeLong("size"),
-        Governance.decode(reader, formatVersion),
-        Registry.Image.decode(reader, formatVersion));
+    return formatVersion;
   }
 
   /** Returns the number of entries that produced this state. */

@@ -96,6 +96,7 @@ public record RegionStatus(
           && diagnosis.voting()
           && details.at("/sync/history_complete").asBoolean(false)
           && !isBuildingBalanceIndex(details)
+          && describeDispute().isEmpty()
           && describeArchiveProblem().isEmpty();
     }
 
@@ -110,6 +111,9 @@ public record RegionStatus(
       }
       if (!describeArchiveProblem().isEmpty()) {
         warnings.add("archive problem");
+      }
+      if (!describeDispute().isEmpty()) {
+        warnings.add("disputed state");
       }
       if (!equivocators.isEmpty()) {
         warnings.add("evidence of equivocation");
@@ -168,9 +172,19 @@ public record RegionStatus(
     /** Returns its mismatched peers, its diagnosis and its problem; empty if it has none. */
     public String describeProblems() {
       return Stream.of(
-              describeMismatchedPeers(), diagnosis.description(), problem, describeArchiveProblem())
+              describeMismatchedPeers(),
+              describeDispute(),
+              diagnosis.description(),
+              problem,
+              describeArchiveProblem())
           .filter(text -> !text.isEmpty())
           .collect(Collectors.joining("; "));
+    }
+
+    private String describeDispute() {
+      return details != null && details.path("divergence").asString("").equals("DISPUTED")
+          ? "disputed state: f + 1 voters have signed another one"
+          : "";
     }
 
     private String describeMismatchedPeers() {

@@ -27,6 +27,7 @@ class ReplicaWarningTest {
           """
           archive problem | 'sync': {'archive': {'problem': 'cannot read'}}
           archive problem | 'sync': {'archive': {'problem': '', 'damaged_range_count': 1}}
+          disputed state | 'divergence': 'DISPUTED'
           protocol mismatch | 'health': {'mismatched_peers': ['lagos-3']}
           incomplete history or index | 'sync': {'history_complete': false}
           """)

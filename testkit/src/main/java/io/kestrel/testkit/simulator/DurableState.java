@@ -9,6 +9,7 @@ import io.kestrel.core.store.WriteAheadLog.RecordVisitor;
 import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.testkit.forwarding.ForwardingEntryStore;
@@ -186,7 +187,11 @@ final class DurableState {
       // A start restores the newest intact snapshot, and may then read an older one to prune the
       // log.
       if (bytes != null && sequence >= restored.sequence()) {
-        restored = checker.decodeSnapshot(sequence, bytes, bytes.length);
+        try {
+          restored = checker.decodeSnapshot(sequence, bytes, bytes.length);
+        } catch (DecodeException _) {
+          // The replica cannot restore it either, so it does not count as a copy.
+        }
       }
       return bytes;
     }

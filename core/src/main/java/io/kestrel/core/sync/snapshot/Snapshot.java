@@ -48,6 +48,13 @@ public record Snapshot(
     return ByteReader.decode(bytes, Snapshot::decode);
   }
 
+  /** Throws a {@code DecodeException} if one of the two leading versions is unknown. */
+  static void requireKnownFormat(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    reader.readVersion("snapshot", VERSION);
+    LedgerSnapshot.readFormatVersion(reader);
+  }
+
   private static Snapshot decode(ByteReader reader) {
     int version = reader.readVersion("snapshot", VERSION);
     LedgerSnapshot ledgerState = LedgerSnapshot.decode(reader);

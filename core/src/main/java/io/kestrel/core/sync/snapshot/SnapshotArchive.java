@@ -91,15 +91,15 @@ public final class SnapshotArchive {
   void addPredecessorIfOverdue(long restoredSequence) {
     List<Long> older =
         store.listSequences().stream().filter(stored -> stored < restoredSequence).toList();
-    byte[] bytes = older.size() < MAX_RETAINED_COUNT ? null : store.read(older.getLast());
-    if (bytes != null) {
-      Snapshot snapshot = Snapshot.fromBytes(bytes);
-      SnapshotManifest manifest =
-          SnapshotManifest.compute(
-              snapshot.sequence(), snapshot.frontier().getSize(), bytes, bytes.length);
+    StoredSnapshots.IntactSnapshot intact =
+        older.size() < MAX_RETAINED_COUNT
+            ? null
+            : StoredSnapshots.readSnapshot(store, older.getLast());
+    if (intact != null) {
       snapshots.put(
-          snapshot.sequence(),
-          new StoredSnapshot(manifest, snapshot.point(), scheduler.getMonotonicNanos()));
+          older.getLast(),
+          new StoredSnapshot(
+              intact.manifest(), intact.snapshot().point(), scheduler.getMonotonicNanos()));
       isPruneOverdue = true;
     }
   }

@@ -50,20 +50,17 @@ public final class SnapshotRestorer {
       if (sequence == Snapshot.BACKUP_SEQUENCE) {
         break;
       }
-      byte[] bytes = storage.snapshots().read(sequence);
-      if (bytes != null) {
-        Snapshot snapshot = Snapshot.fromBytes(bytes);
-        restoreLedger(snapshot);
-        resumeExecution(
-            snapshot,
-            SnapshotManifest.compute(sequence, snapshot.frontier().getSize(), bytes, bytes.length),
-            indexedSize,
-            indexer::restoreTables);
+      StoredSnapshots.IntactSnapshot intact =
+          StoredSnapshots.readSnapshot(storage.snapshots(), sequence);
+      if (intact != null) {
+        restoreLedger(intact.snapshot());
+        resumeExecution(intact.snapshot(), intact.manifest(), indexedSize, indexer::restoreTables);
         archive.addPredecessorIfOverdue(sequence);
         return;
       }
       environment.diagnostics().recordEvent("snapshot_damaged", "sequence=%d", sequence);
     }
+    StoredSnapshots.requireKnownFormats(storage.snapshots());
     storage.entries().reset(new MerkleFrontier());
     indexer.recordRestore(indexedSize, 0);
     executor.restore(initialPoint);
@@ -71,8 +68,9 @@ public final class SnapshotRestorer {
 
   /** Returns the state of the backup that filled the data directory, until it is pruned. Blocks. */
   public @Nullable LedgerSnapshot readBackupState() {
-    byte[] bytes = storage.snapshots().read(Snapshot.BACKUP_SEQUENCE);
-    return bytes == null ? null : Snapshot.fromBytes(bytes).ledgerState();
+    StoredSnapshots.IntactSnapshot intact =
+        StoredSnapshots.readSnapshot(storage.snapshots(), Snapshot.BACKUP_SEQUENCE);
+    return intact == null ? null : intact.snapshot().ledgerState();
   }
 
   /**
