@@ -33,13 +33,14 @@ public final class AdmissionPolicy {
   private final Map<Integer, Long> migrationHeightsByBank = new HashMap<>();
 
   /**
-   * The height of each bank's newest void request that is certified and has not been dropped. Its
-   * keys are among the recent IDs, but get no entry.
+   * The height of each bank's newest void request that is certified and has not been dropped. If it
+   * was certified before the move executed here, its keys are among the recent IDs, but get no
+   * entry.
    */
   private final Map<Integer, Long> voidHeightsByBank = new HashMap<>();
 
   private long moveCount;
-  private long lastMoveNanos;
+  private long voidGraceEndNanos = Long.MIN_VALUE;
 
   private final int clusterId;
   private final Ledger ledger;
@@ -96,13 +97,23 @@ public final class AdmissionPolicy {
       return false;
     }
     moveCount = ledger.getMoveCount();
-    lastMoveNanos = scheduler.getMonotonicNanos();
+    voidGraceEndNanos = scheduler.getMonotonicNanos() + GRACE_NANOS;
     return true;
   }
 
   /** Returns whether execution will drop a request that a correct leader may still propose. */
   boolean isRecentlyVoid(Request request) {
-    return ledger.isVoid(request) && scheduler.getMonotonicNanos() - lastMoveNanos <= GRACE_NANOS;
+    return ledger.isVoid(request) && scheduler.getMonotonicNanos() <= voidGraceEndNanos;
+  }
+
+  Payload removeVoidRequests(Payload payload) {
+    return ledger.removeVoidRequests(payload);
+  }
+
+  /** The moves in a snapshot are not recent, so they start no period of unchecked requests. */
+  void recordRestore() {
+    moveCount = ledger.getMoveCount();
+    removeExecuted(Long.MAX_VALUE);
   }
 
   void removeExecuted(long executedHeight) {

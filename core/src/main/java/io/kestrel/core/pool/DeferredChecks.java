@@ -48,10 +48,14 @@ final class DeferredChecks {
         new TokenBucket(scheduler, RelayBudgets.WASTED_CHECK_MICROS_PER_SECOND / 2);
   }
 
-  /** Returns false if {@code pending} must be checked before it is forwarded. */
+  /**
+   * Returns false if {@code pending} must be checked before it is forwarded. A false return can
+   * stay undecided for seconds, during which it would use this replica's quota at the leader.
+   */
   boolean tryDefer(PendingRequest pending) {
     boolean deferred =
-        !mayBeResent(pending.request.getHeader())
+        pending.returnCount == 0
+            && !mayBeResent(pending.request.getHeader())
             && scheduler.getMonotonicNanos() >= suspensionEndNanos
             && wastedCheckBudget.getDelayNanos() == 0;
     if (deferred) {

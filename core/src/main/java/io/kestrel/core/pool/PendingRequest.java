@@ -1,6 +1,7 @@
 package io.kestrel.core.pool;
 
 import io.kestrel.core.store.TransferIdIndex;
+import io.kestrel.core.verification.CheckCost;
 import io.kestrel.core.verification.RelayBudgets;
 import io.kestrel.core.verification.RequestCheck;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -42,6 +43,7 @@ public final class PendingRequest extends RequestCheck {
   }
 
   final long arrivalNanos;
+  final int returnCount;
 
   /** The own chain's executed height before the look-up; later batches are checked in memory. */
   final long lookupHeight;
@@ -82,6 +84,7 @@ public final class PendingRequest extends RequestCheck {
       boolean lookupComplete) {
     super(request, bankKey, sender, lookupComplete);
     this.origin = origin;
+    this.returnCount = CheckCost.countReturns(request);
     this.informedLeader = origin == Origin.CLIENT ? null : sender;
     this.arrivalNanos = arrivalNanos;
     this.forwardNanos = arrivalNanos;

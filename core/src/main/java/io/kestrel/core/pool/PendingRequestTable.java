@@ -61,9 +61,10 @@ final class PendingRequestTable {
   }
 
   private void setOwner(PendingRequest pending, FairQuota.@Nullable Owner owner) {
-    // A group counts as a transfer for each leg, and as a request for each signature.
+    // A group counts as a transfer for each leg, and as a request for each signature. So does
+    // each return, whose check reads the disk.
     int transferCount = pending.submittedKeyCount + pending.request.getLegCount();
-    int signatureCount = pending.request.countSignatures();
+    int signatureCount = Math.max(pending.request.countSignatures(), pending.returnCount);
     if (pending.owner != null) {
       transferQuota.addUsage(pending.owner, -transferCount);
       requestQuota.addUsage(pending.owner, -signatureCount);

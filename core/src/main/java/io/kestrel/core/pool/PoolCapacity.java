@@ -1,5 +1,6 @@
 package io.kestrel.core.pool;
 
+import io.kestrel.core.verification.CheckCost;
 import io.kestrel.protocol.transfer.Request;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +33,21 @@ final class PoolCapacity {
 
   boolean admitsFromPeer(FairQuota.PeerOwner peer, Request request) {
     return !isOverloaded()
+        && CheckCost.countReturns(request) <= CheckCost.MAX_RETURN_COUNT
         && !isOverQuota(peer)
         && !isOverQuota(FairQuota.BankOwner.create(request));
   }
 
   /** Returns why a client's request does not fit, or null. */
   @Nullable Refusal findRefusal(Request request) {
+    int returnCount = CheckCost.countReturns(request);
+    if (returnCount > CheckCost.MAX_RETURN_COUNT) {
+      return Refusal.create(
+          RefusalCode.INVALID_RETURN,
+          "returnCount=%d, expected at most %d in one request",
+          returnCount,
+          CheckCost.MAX_RETURN_COUNT);
+    }
     if (isOverloaded()) {
       return Refusal.create(
           RefusalCode.OVERLOADED,

@@ -9,6 +9,7 @@ import io.kestrel.protocol.transfer.TransferKey;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.stream.IntStream;
 
 /**
  * The IDs in the own chain's batches that an index look-up may have missed: those that have not
@@ -111,6 +112,13 @@ final class RecentTransferIds {
         : occurrences.getList(slot).findPosition(occurrences.getIndex(slot));
   }
 
+  boolean repeatsNewKey(Payload payload) {
+    BatchKeys batch = new BatchKeys(/* height= */ 0, payload);
+    TransferKeyTable<BatchKeys> distinctKeys = new TransferKeyTable<>(hashSeed);
+    return !IntStream.range(0, batch.getKeyCount())
+        .allMatch(keyIndex -> distinctKeys.addIfAbsent(batch, keyIndex));
+  }
+
   long getUnexecutedCount() {
     return unexecutedCount;
   }
@@ -130,8 +138,7 @@ final class RecentTransferIds {
       unexecutedCount -= unexecuted.removeFirst().getKeyCount();
       if (executedPayload.requests().size() < batch.requestCount) {
         // Execution has dropped void requests, whose keys are free again.
-        mapBatches();
-        occurrences.removeKeys(batch);
+        forgetBatch(batch);
         batch = new BatchKeys(height, executedPayload);
         if (batch.getKeyCount() == 0) {
           return;
@@ -158,13 +165,12 @@ final class RecentTransferIds {
     unexecutedCount = 0;
   }
 
-  /** Batches are forgotten oldest first. */
   private void forgetBatch(BatchKeys batch) {
-    if (batch.equals(unmapped.peekFirst())) {
-      unmapped.removeFirst();
-      return;
+    if (batch.getRowCount() == 0) {
+      unmapped.remove(batch);
+    } else {
+      occurrences.removeKeys(batch);
     }
-    occurrences.removeKeys(batch);
   }
 
   private void mapBatches() {

@@ -6,7 +6,7 @@ public enum RefusalCode {
   NO_QUORUM,
   /** The cluster's batches are not reaching the global order. */
   NOT_ORDERED,
-  /** This replica is not a voter, is catching up, or has not indexed the bank's IDs yet. */
+  /** This replica is not a voter, is catching up, or lacks IDs or entries that the check needs. */
   NOT_READY,
   OVERLOADED,
   /** The bank has too many transfers waiting at this replica. */
@@ -17,7 +17,7 @@ public enum RefusalCode {
   UNKNOWN_KEY,
   KEY_REVOKED,
   INVALID_SIGNATURE,
-  /** A return misstates its original or the previous return. */
+  /** A return misstates its original or the previous return, or the request has too many. */
   INVALID_RETURN,
   EXPIRED,
   EXPIRY_TOO_DISTANT,

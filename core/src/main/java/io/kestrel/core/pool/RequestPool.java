@@ -47,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 public final class RequestPool implements ChainListener, ExecutionListener {
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long PURGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final long RETURN_CHECK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int LARGE_BATCH_REQUEST_COUNT = 8;
 
   private final PublicKey identityKey;
@@ -244,6 +245,25 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     return admission.isRecentlyVoid(request);
   }
 
+  /**
+   * Returns whether {@code payload} leaves a key unmarked twice, which no correct leader does. The
+   * work of {@link RecentTransferIds} is quadratic in the occurrences of a key.
+   */
+  public boolean repeatsNewKey(Payload payload) {
+    return recentIds.repeatsNewKey(payload);
+  }
+
+  /** Returns whether the version of {@code request} is known to be valid after the chain's tip. */
+  public boolean acceptsFormat(Request request) {
+    return admission.acceptsFormat(request);
+  }
+
+  /** Returns whether a return's check waits for execution, an archive or a slow disk. */
+  public boolean isReturnCheckOverdue(PendingRequest pending) {
+    return pending.getState() == RequestCheck.State.CHECKING_RETURNS
+        && scheduler.getMonotonicNanos() - pending.arrivalNanos > RETURN_CHECK_TIMEOUT_NANOS;
+  }
+
   public BatchMarker createBatchMarker() {
     return new BatchMarker(recentIds, admission);
   }
@@ -346,7 +366,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
         // A removed voter's clients resend ordered requests, which only a check here answers.
         deferredChecks.suspendDeferral();
       }
-      recentIds.addCertified(chain.getHeight(), payload);
+      recentIds.addCertified(chain.getHeight(), admission.removeVoidRequests(payload));
       throttle.addCertified(chain.getHeight(), payload);
       admission.addCertified(chain.getHeight(), payload);
       for (MarkedRequest marked : payload.requests()) {
@@ -396,11 +416,11 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   public void onRestored() {
     table.removeIf(_ -> true);
     recentIds.clear();
-    admission.removeExecuted(Long.MAX_VALUE);
+    admission.recordRestore();
     throttle.clearBatches();
     forEachUnexecutedBatch(
         (height, payload) -> {
-          recentIds.addCertified(height, payload);
+          recentIds.addCertified(height, admission.removeVoidRequests(payload));
           throttle.addCertified(height, payload);
           admission.addCertified(height, payload);
         });
@@ -465,7 +485,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     if (!pending.isPooled() || (pending.relay == null && !omitted)) {
       return;
     }
-    boolean isWasted = pending.getState() == RequestCheck.State.INVALID || !hasNewTransfer(pending);
+    boolean isWasted = !pending.isBlockedByHistoryGap() && !hasNewTransfer(pending);
     if (omitted) {
       deferredChecks.recordOmission(pending, isWasted);
     } else if (isWasted && pending.relay != null) {
@@ -478,7 +498,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     RequestHeader header = pending.request.getHeader();
     boolean valid = pending.getState() == RequestCheck.State.VALID;
     String returnMismatch = pending.findReturnMismatch();
-    if (!valid) {
+    if (!valid && pending.isResultNeeded() && !pending.isBlockedByHistoryGap()) {
       diagnostics.recordRejection(
           returnMismatch == null ? "invalid_request_signature" : "invalid_return", "%s", header);
     }
@@ -486,6 +506,9 @@ public final class RequestPool implements ChainListener, ExecutionListener {
       SubmissionListener listener = pending.listeners.removeLast();
       if (valid) {
         listener.onAccepted(findExecutedKeys(pending));
+      } else if (returnMismatch != null && pending.isBlockedByHistoryGap()) {
+        listener.onRefused(
+            Refusal.create(RefusalCode.NOT_READY, "%s; use another replica", returnMismatch));
       } else if (returnMismatch != null) {
         listener.onRefused(Refusal.create(RefusalCode.INVALID_RETURN, "%s", returnMismatch));
       } else {
@@ -523,7 +546,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
         && (nowNanos - pending.arrivalNanos > maxAgeNanos
             || isExpired(pending)
             || isSignerUnauthorized(pending)
-            || !hasNewTransfer(pending));
+            || (pending.getState() == RequestCheck.State.VALID && !hasNewTransfer(pending)));
   }
 
   private static boolean isProposable(PendingRequest pending) {
@@ -537,6 +560,9 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   }
 
   private boolean hasNewTransfer(PendingRequest pending) {
+    if (pending.getState() != RequestCheck.State.VALID) {
+      return false;
+    }
     for (int index = 0; index < pending.submittedKeyCount; index++) {
       if (!pending.isRecorded(index, recentIds)) {
         return true;

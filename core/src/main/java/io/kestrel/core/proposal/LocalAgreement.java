@@ -78,6 +78,9 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   /** The highest missing batch that the leader has claimed to hold. */
   private long leaderHeight;
 
+  /** The view whose proposal {@link #validation} checks. */
+  private long validationView;
+
   private long batchTimerNanos;
   private long lastSyncNanos;
   private long proposalDueNanos = Long.MAX_VALUE;
@@ -165,9 +168,10 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   /**
    * A leader hands over if a gap in its ID index keeps it from proposing one of {@code checked},
    * unless no quorum could vote for it. Its batches without requests then keep the chain advancing.
+   * A bank or a peer can make any leader's look-up fail, so that is no reason.
    */
   public void onRequestsChecked(List<PendingRequest> checked) {
-    if (!checked.stream().allMatch(PendingRequest::isLookupComplete)
+    if (checked.stream().anyMatch(PendingRequest::isBlockedByIndexGap)
         && clusterCoverage.canPeersAttest()) {
       requestUnproposable = true;
       scheduleStep();
@@ -306,6 +310,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   public void validateBatch(Batch batch, Runnable onValid, Consumer<String> onInvalid) {
     PublicKey leader = Objects.requireNonNull(findLeader());
     fetcher.requireImports(batch.getHeader(), leader);
+    validationView = Objects.requireNonNull(engine).getStatus().view();
     validation.start(
         validator.createCheck(getOwnChain(), batch, leader),
         startStageTimer(Stage.VALIDATION, onValid),
@@ -417,6 +422,10 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
       engine.start();
     }
     announceTip(engine);
+    if (validation.isWaiting() && validationView != engine.getStatus().view()) {
+      validation.cancel();
+      validator.cancelCheck();
+    }
     validation.resume();
     storage.resume();
     PublicKey leader = engine.getStatus().leader();

@@ -8,6 +8,7 @@ import io.kestrel.core.verification.RequestAttestations;
 import io.kestrel.core.verification.RequestCheck;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.MarkedRequest;
+import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.transfer.Request;
 import java.util.BitSet;
@@ -16,29 +17,45 @@ import org.jspecify.annotations.Nullable;
 
 /** This replica's own check of one proposal's requests, which waits for the pool's workers. */
 final class RequestValidation implements RequestAttestations.OwnCheck {
+  private static final int NO_INDEX = -1;
+
   private final RequestPool pool;
   private final IndexCoverage coverage;
+  private final Payload payload;
   private final List<MarkedRequest> marked;
   private final PublicKey leader;
   private final @Nullable PendingRequest[] pending;
   private boolean complete = true;
   private boolean abstaining;
 
-  /** Until this request is checked, another pass over a large proposal would be wasted. */
-  private @Nullable PendingRequest lastUnchecked;
+  private boolean areVoidRequestsChecked;
 
-  RequestValidation(
-      RequestPool pool, IndexCoverage coverage, List<MarkedRequest> marked, PublicKey leader) {
+  /** Until this request is ready, another pass over a large proposal would be wasted. */
+  private int blockingIndex = NO_INDEX;
+
+  RequestValidation(RequestPool pool, IndexCoverage coverage, Payload payload, PublicKey leader) {
     this.pool = pool;
     this.coverage = coverage;
-    this.marked = marked;
+    this.payload = payload;
+    this.marked = payload.requests();
     this.leader = leader;
     this.pending = new @Nullable PendingRequest[marked.size()];
   }
 
   @Override
   public boolean resume() {
-    return areSignaturesValid() && areDuplicateMarksValid();
+    if (blockingIndex != NO_INDEX && !checkRequest(blockingIndex)) {
+      return false;
+    }
+    blockingIndex = NO_INDEX;
+    for (int index = 0; index < pending.length; index++) {
+      blockingIndex = checkRequest(index) ? blockingIndex : index;
+    }
+    if (blockingIndex != NO_INDEX) {
+      return false;
+    }
+    verifyMarks();
+    return true;
   }
 
   @Override
@@ -51,38 +68,47 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
     return abstaining;
   }
 
-  /** Has the pool check every request that it does not hold. */
-  private boolean areSignaturesValid() {
-    if (lastUnchecked != null && lastUnchecked.isPooled() && !lastUnchecked.isComplete()) {
-      abstaining |= isWaitingForPeers(lastUnchecked);
+  /** Has the pool check the request, and returns whether its marks can be verified now. */
+  private boolean checkRequest(int index) {
+    Request request = marked.get(index).request();
+    if (pool.isRecentlyVoid(request)) {
+      verifyVoidRequests();
+      pending[index] = null;
+      complete = false;
+      return true;
+    }
+    PendingRequest entry = pending[index];
+    if (entry == null || !entry.isPooled()) {
+      entry = findEntry(request);
+      pending[index] = entry;
+    }
+    if (entry == null) {
       return false;
     }
-    boolean checked = true;
-    for (int index = 0; index < pending.length; index++) {
-      Request request = marked.get(index).request();
-      if (pool.isRecentlyVoid(request)) {
-        pending[index] = null;
-        complete = false;
-        continue;
-      }
-      PendingRequest entry = pending[index];
-      if (entry == null || !entry.isPooled()) {
-        entry = findEntry(request);
-        pending[index] = entry;
-      }
-      if (entry == null || !entry.isComplete()) {
-        checked = false;
-        lastUnchecked = entry;
-        abstaining |= entry != null && isWaitingForPeers(entry);
-      } else if (entry.getState() == RequestCheck.State.INVALID) {
-        throw new VerificationException(request.getHeader() + " has an invalid signature");
-      }
+    if (entry.getState() == RequestCheck.State.INVALID) {
+      String mismatch = entry.findReturnMismatch();
+      throw new VerificationException(
+          request.getHeader()
+              + (mismatch == null ? " has an invalid signature" : " has " + mismatch));
     }
-    return checked;
+    if (needsAttestations(entry)) {
+      abstaining = true;
+      return false;
+    }
+    // The format fails while execution here is behind the leader's.
+    return entry.getState() == RequestCheck.State.VALID && pool.acceptsFormat(request);
+  }
+
+  /** A void request has no other check, but a voter that lags behind the move enters its keys. */
+  private void verifyVoidRequests() {
+    if (!areVoidRequestsChecked && pool.repeatsNewKey(payload)) {
+      throw new VerificationException("a batch with void requests leaves a repeated key unmarked");
+    }
+    areVoidRequestsChecked = true;
   }
 
   /** An incomplete voter cannot know every duplicate, so it only requires the ones it does know. */
-  private boolean areDuplicateMarksValid() {
+  private void verifyMarks() {
     BatchMarker marker = pool.createBatchMarker();
     for (int index = 0; index < pending.length; index++) {
       PendingRequest entry = pending[index];
@@ -90,16 +116,12 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
         continue;
       }
       if (!marker.acceptsFormat(entry.request)) {
-        // Execution here may be behind the leader's.
-        return false;
+        throw new VerificationException(
+            "request=%d has version=1, and follows its bank's migration".formatted(index));
       }
       BitSet actual = listMarks(marked.get(index));
       BitSet trustedMarks = new BitSet(0);
       if (!entry.isLookupComplete()) {
-        if (!coverage.maySkipDuplicateCheck()) {
-          abstaining = true;
-          return false;
-        }
         complete = false;
         trustedMarks.or(actual);
       }
@@ -109,7 +131,6 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
             "request=%d has duplicate marks %s, expected %s".formatted(index, actual, expected));
       }
     }
-    return true;
   }
 
   private static BitSet listMarks(MarkedRequest request) {
@@ -124,9 +145,15 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
     return marks;
   }
 
-  /** Attestations may arrive before the blocks of a remote run do. */
-  private boolean isWaitingForPeers(PendingRequest entry) {
-    return entry.getState() == RequestCheck.State.RESOLVING && !coverage.hasAllIdsLocally();
+  /** Returns whether this replica cannot tell, or attestations may arrive before it can. */
+  private boolean needsAttestations(PendingRequest entry) {
+    return switch (entry.getState()) {
+      case UNDECIDED -> true;
+      case CHECKING_RETURNS -> pool.isReturnCheckOverdue(entry);
+      case RESOLVING -> !coverage.hasAllIdsLocally();
+      case VALID -> !entry.isLookupComplete() && !coverage.maySkipDuplicateCheck();
+      case DEFERRED, QUEUED, VERIFYING, INVALID -> false;
+    };
   }
 
   private @Nullable PendingRequest findEntry(Request request) {

@@ -2,12 +2,20 @@ package io.kestrel.core.verification;
 
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.transfer.Request;
+import io.kestrel.protocol.transfer.TransferKind;
 import java.util.List;
 
-/** Estimates the CPU time of checking a request: its signature, and a hash and look-up per ID. */
+/**
+ * Estimates the time of checking a request: its signatures, a hash and look-up per ID, and the
+ * reads of each return.
+ */
 public final class CheckCost {
+  /** Bounds the reads that a vote waits for. The SDKs send each return in a request of its own. */
+  public static final int MAX_RETURN_COUNT = 16;
+
   private static final int SIGNATURE_MICROS = 45;
   private static final int TRANSFER_MICROS = 1;
+  private static final int RETURN_MICROS = 100;
 
   private CheckCost() {}
 
@@ -17,6 +25,15 @@ public final class CheckCost {
 
   public static int estimateMicros(Request request) {
     return SIGNATURE_MICROS * request.countSignatures()
-        + TRANSFER_MICROS * (request.getTransferCount() + request.getLegCount());
+        + TRANSFER_MICROS * (request.getTransferCount() + request.getLegCount())
+        + RETURN_MICROS * countReturns(request);
+  }
+
+  public static int countReturns(Request request) {
+    int returnCount = 0;
+    for (int index = 0; index < request.getTransferCount(); index++) {
+      returnCount += request.getKind(index) == TransferKind.RETURN ? 1 : 0;
+    }
+    return returnCount;
   }
 }

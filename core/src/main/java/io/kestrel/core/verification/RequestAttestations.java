@@ -13,9 +13,11 @@ import io.kestrel.protocol.membership.Voter;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -51,6 +53,11 @@ public final class RequestAttestations {
   private final Scheduler scheduler;
   private final Diagnostics diagnostics;
   private final Map<PublicKey, Hash> latestByPeer = new LinkedHashMap<>();
+
+  /** Those who attested the last proposal after its check began. Each resumes that check once. */
+  private final Set<PublicKey> proposalAttesters = new HashSet<>();
+
+  private @Nullable Hash proposalHash;
   private Runnable changeListener = () -> {};
   private @Nullable Cancellable timer;
   private boolean waiting;
@@ -69,7 +76,7 @@ public final class RequestAttestations {
     /** Returns whether no duplicate check was skipped, so that others may rely on the result. */
     boolean isComplete();
 
-    /** Returns whether {@link #resume} has met a gap in the ID index. */
+    /** Returns whether {@link #resume} has met a request that this replica cannot check. */
     boolean isAbstaining();
   }
 
@@ -99,10 +106,12 @@ public final class RequestAttestations {
       latestByPeer.keySet().removeIf(peer -> !directory.isLocalPeer(peer));
     }
     selection.recordAttester(sender, scheduler.getMonotonicNanos());
-    changeListener.run();
+    if (attestation.headerHash().equals(proposalHash) && proposalAttesters.add(sender)) {
+      changeListener.run();
+    }
   }
 
-  /** Sets the task that runs when an attestation arrives, or a wait for some ends. */
+  /** Sets the task that runs when the proposal gains an attestation, or a wait for some ends. */
   public void setChangeListener(Runnable listener) {
     changeListener = listener;
   }
@@ -118,6 +127,8 @@ public final class RequestAttestations {
       Configuration configuration,
       PublicKey leader,
       OwnCheck ownCheck) {
+    proposalHash = headerHash;
+    proposalAttesters.clear();
     BooleanSupplier check =
         createCheckForRole(
             headerHash, CheckCost.estimateMicros(requests), configuration, leader, ownCheck);

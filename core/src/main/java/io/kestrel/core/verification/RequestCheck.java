@@ -31,7 +31,10 @@ public abstract class RequestCheck {
     /** The signature is valid, and the look-up waits for blocks of ID runs. */
     RESOLVING,
     VALID,
-    INVALID
+    /** Every correct voter finds the same defect. */
+    INVALID,
+    /** The signature is valid, but this replica lacks an entry that a return names. */
+    UNDECIDED
   }
 
   public final Request request;
@@ -52,7 +55,9 @@ public abstract class RequestCheck {
 
   long @Nullable [] positions;
 
-  @Nullable String returnMismatch;
+  ReturnChecker.@Nullable Mismatch returnMismatch;
+
+  private final boolean hasIndexGap;
 
   /** Whether an absent position shows that the ID had not executed before the check's creation. */
   boolean lookupComplete;
@@ -60,6 +65,7 @@ public abstract class RequestCheck {
   protected RequestCheck(
       Request request, PublicKey bankKey, PublicKey sender, boolean lookupComplete) {
     this.lookupComplete = lookupComplete;
+    this.hasIndexGap = !lookupComplete;
     this.request = request;
     this.bankKey = bankKey;
     this.sender = sender;
@@ -74,11 +80,11 @@ public abstract class RequestCheck {
   }
 
   public final boolean isComplete() {
-    return state == State.VALID || state == State.INVALID;
+    return state == State.VALID || state == State.INVALID || state == State.UNDECIDED;
   }
 
   /**
-   * Returns the look-up's position for each key of a complete check. The caller must not change it.
+   * Returns the look-up's position for each key of a valid request. The caller must not change it.
    */
   public final long[] getPositions() {
     return Objects.requireNonNull(positions);
@@ -95,9 +101,19 @@ public abstract class RequestCheck {
     return linkKeys;
   }
 
-  /** Returns why an invalid request is invalid, or null if a signature is. */
+  /** Returns why a return is invalid or undecided, or null if none is. */
   public final @Nullable String findReturnMismatch() {
-    return returnMismatch;
+    return returnMismatch == null ? null : returnMismatch.description();
+  }
+
+  /** Returns whether the request is undecided because of a gap in this replica's history. */
+  public final boolean isBlockedByHistoryGap() {
+    return returnMismatch != null && returnMismatch.cause() == ReturnChecker.Cause.HISTORY_GAP;
+  }
+
+  /** Returns whether the request is valid, but this replica's ID index had a gap for its bank. */
+  public final boolean isBlockedByIndexGap() {
+    return state == State.VALID && hasIndexGap;
   }
 
   public final boolean isLookupComplete() {

@@ -13,7 +13,6 @@ import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -57,7 +56,8 @@ public final class RequestChecker<T extends RequestCheck> {
 
   private boolean submitScheduled;
 
-  private record Result(BitSet validIndexes, List<Lookup> lookups) {}
+  /** Only the validly signed requests of a group are looked up. */
+  private record Result<T>(List<T> signed, List<Lookup> lookups) {}
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Lookup(long[] positions, List<TransferKey> keys) {}
@@ -162,43 +162,57 @@ public final class RequestChecker<T extends RequestCheck> {
   private void verifyGroup(List<T> group, Runnable onWorkerFree) {
     workers.submit(
         Workers.Pool.VERIFICATION,
-        () -> new Result(verifySignatures(group), findPositions(group)),
+        () -> {
+          List<T> signed = group.stream().filter(this::isSigned).toList();
+          return new Result<>(signed, findPositions(signed));
+        },
         result -> {
           onWorkerFree.run();
-          result.validIndexes().stream().mapToObj(group::get).forEach(this::checkReturns);
-          applyResult(group, State.VERIFYING, result);
+          for (int checkIndex = 0; checkIndex < result.signed().size(); checkIndex++) {
+            T check = result.signed().get(checkIndex);
+            if (check.isCertifiedLookup() || !ReturnChecker.hasReturns(check.request)) {
+              applyLookup(check, result.lookups().get(checkIndex));
+            } else {
+              checkReturns(check);
+            }
+          }
+          for (T check : group) {
+            check.state = check.state == State.VERIFYING ? State.INVALID : check.state;
+          }
+          notifyListeners(
+              group.stream().filter(check -> check.state != State.CHECKING_RETURNS).toList());
         });
   }
 
-  /** Takes a validly signed request out of its group if it has returns, and completes it later. */
+  private boolean isSigned(T check) {
+    return check.isCertifiedLookup() || check.request.isSignedBy(signing, check.bankKey);
+  }
+
+  /** Completes the check of a validly signed request with returns, apart from its group. */
   private void checkReturns(T check) {
-    if (check.isCertifiedLookup() || !ReturnChecker.hasReturns(check.request)) {
-      return;
-    }
     check.state = State.CHECKING_RETURNS;
+    List<T> group = List.of(check);
     returnChecker.checkReturns(
         check.request,
+        check::isResultNeeded,
         mismatch -> {
-          check.returnMismatch = mismatch.orElse(null);
-          BitSet validIndexes = new BitSet(1);
-          validIndexes.set(0, mismatch.isEmpty());
-          List<T> group = List.of(check);
+          if (mismatch.isPresent()) {
+            check.returnMismatch = mismatch.get();
+            check.state =
+                mismatch.get().cause() == ReturnChecker.Cause.MISSTATEMENT
+                    ? State.INVALID
+                    : State.UNDECIDED;
+            notifyListeners(group);
+            return;
+          }
           workers.submit(
               Workers.Pool.VERIFICATION,
-              () -> new Result(validIndexes, findPositions(group)),
-              result -> applyResult(group, State.CHECKING_RETURNS, result));
+              () -> findPositions(group).getFirst(),
+              lookup -> {
+                applyLookup(check, lookup);
+                notifyListeners(group);
+              });
         });
-  }
-
-  private BitSet verifySignatures(List<T> group) {
-    BitSet validIndexes = new BitSet(group.size());
-    for (int checkIndex = 0; checkIndex < group.size(); checkIndex++) {
-      T check = group.get(checkIndex);
-      validIndexes.set(
-          checkIndex,
-          check.isCertifiedLookup() || check.request.isSignedBy(signing, check.bankKey));
-    }
-    return validIndexes;
   }
 
   private List<Lookup> findPositions(List<T> group) {
@@ -237,26 +251,19 @@ public final class RequestChecker<T extends RequestCheck> {
             Stream.concat(lookup.keys().stream(), laterKeys.stream()).toList());
   }
 
-  /** A check that has left {@code runningState} has returns, which are checked first. */
-  private void applyResult(List<T> group, State runningState, Result result) {
-    List<T> completed = new ArrayList<>(group.size());
-    for (int checkIndex = 0; checkIndex < group.size(); checkIndex++) {
-      T check = group.get(checkIndex);
-      if (check.state == runningState) {
-        check.positions = result.lookups().get(checkIndex).positions();
-        check.keys = result.lookups().get(checkIndex).keys();
-        check.state = result.validIndexes().get(checkIndex) ? State.VALID : State.INVALID;
-        if (check.state == State.VALID
-            && check.lookupComplete
-            && TransferIdIndex.hasUnresolved(check.positions)) {
-          resolvePositions(check);
-        } else {
-          finishLookup(check);
-        }
-        completed.add(check);
-      }
+  private void applyLookup(T check, Lookup lookup) {
+    check.positions = lookup.positions();
+    check.keys = lookup.keys();
+    check.state = State.VALID;
+    if (check.lookupComplete && TransferIdIndex.hasUnresolved(lookup.positions())) {
+      resolvePositions(check);
+    } else {
+      finishLookup(check);
     }
-    listeners.forEach(listener -> listener.accept(completed));
+  }
+
+  private void notifyListeners(List<T> checks) {
+    listeners.forEach(listener -> listener.accept(checks));
   }
 
   private void resolvePositions(T check) {
@@ -268,7 +275,7 @@ public final class RequestChecker<T extends RequestCheck> {
         () -> {
           check.state = State.VALID;
           finishLookup(check);
-          listeners.forEach(listener -> listener.accept(List.of(check)));
+          notifyListeners(List.of(check));
         });
   }
 

@@ -18,6 +18,7 @@ import io.kestrel.protocol.transfer.TransferKind;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +34,16 @@ final class ReturnChecker {
   /** The delay doubles, so a replica that lags behind the bank's reads has 2.5 s to catch up. */
   private static final int MAX_RETRY_COUNT = 7;
 
-  /** {@code isFinal} is false if this replica lacks an entry that it may get later. */
-  private record Mismatch(String description, boolean isFinal) {}
+  enum Cause {
+    /** The entries contradict the return. */
+    MISSTATEMENT,
+    /** This replica has executed no such entry. It may lag, or the entry may not exist. */
+    NOT_EXECUTED,
+    /** The entry or its key is in a part of the history that this replica cannot read now. */
+    HISTORY_GAP
+  }
+
+  record Mismatch(String description, Cause cause) {}
 
   private final EntryStore store;
   private final TransferIdIndex index;
@@ -49,32 +58,38 @@ final class ReturnChecker {
   }
 
   static boolean hasReturns(Request request) {
-    for (int itemIndex = 0; itemIndex < request.getTransferCount(); itemIndex++) {
-      if (request.getKind(itemIndex) == TransferKind.RETURN) {
-        return true;
-      }
-    }
-    return false;
+    return CheckCost.countReturns(request) > 0;
   }
 
-  /** Calls {@code onChecked} once, with what is wrong or could not be verified, if anything. */
-  void checkReturns(Request request, Consumer<Optional<String>> onChecked) {
+  /**
+   * Calls {@code onChecked} once, with what is wrong or could not be verified, if anything.
+   *
+   * @param isNeeded returns false once nothing will read the result, which ends the check
+   */
+  void checkReturns(
+      Request request, BooleanSupplier isNeeded, Consumer<Optional<Mismatch>> onChecked) {
     List<Transfer> returns =
         IntStream.range(0, request.getTransferCount())
             .filter(itemIndex -> request.getKind(itemIndex) == TransferKind.RETURN)
             .mapToObj(request::getTransfer)
             .toList();
-    new Check(request.getHeader().bankId(), returns, onChecked).startAttempt();
+    new Check(request.getHeader().bankId(), returns, isNeeded, onChecked).startAttempt();
   }
 
   private final class Check {
     private final int bankId;
     private final List<Transfer> returns;
-    private final Consumer<Optional<String>> onChecked;
+    private final BooleanSupplier isNeeded;
+    private final Consumer<Optional<Mismatch>> onChecked;
     private int verifiedCount;
     private int retryCount;
 
-    Check(int bankId, List<Transfer> returns, Consumer<Optional<String>> onChecked) {
+    Check(
+        int bankId,
+        List<Transfer> returns,
+        BooleanSupplier isNeeded,
+        Consumer<Optional<Mismatch>> onChecked) {
+      this.isNeeded = isNeeded;
       this.bankId = bankId;
       this.returns = returns;
       this.onChecked = onChecked;
@@ -82,6 +97,10 @@ final class ReturnChecker {
 
     /** Each return is a task of its own, so that a large request does not occupy a worker. */
     void startAttempt() {
+      if (!isNeeded.getAsBoolean()) {
+        onChecked.accept(Optional.of(new Mismatch("the request was dropped", Cause.NOT_EXECUTED)));
+        return;
+      }
       Transfer transfer = returns.get(verifiedCount);
       TransferKey previousKey = Returns.findPreviousKey(bankId, transfer);
       if (previousKey == null) {
@@ -95,7 +114,7 @@ final class ReturnChecker {
           positions -> {
             Runnable compare = () -> compareOnWorker(transfer, positions[0]);
             if (TransferIdIndex.hasUnresolved(positions)) {
-              index.resolvePositions(keys, positions, () -> true, compare);
+              index.resolvePositions(keys, positions, isNeeded, compare);
             } else {
               compare.run();
             }
@@ -112,30 +131,40 @@ final class ReturnChecker {
 
     private Optional<Mismatch> findMismatch(Transfer transfer, long previousPosition) {
       Action.Return action = (Action.Return) transfer.action();
+      // Execution may append an entry during its read, which must not count as a gap.
+      long size = store.getSize();
       Entry original = readEntry(action.originalPosition());
       if (original == null) {
         return Optional.of(
             new Mismatch(
                 "this replica lacks the entry at originalPosition=" + action.originalPosition(),
-                /* isFinal= */ false));
+                action.originalPosition() < size ? Cause.HISTORY_GAP : Cause.NOT_EXECUTED));
       }
       TransferEntry previous =
           readEntry(previousPosition) instanceof TransferEntry entry ? entry : null;
+      if (previous == null && !TransferIdIndex.isAbsent(previousPosition)) {
+        boolean isAhead = TransferIdIndex.hasPosition(previousPosition) && previousPosition >= size;
+        return Optional.of(
+            new Mismatch(
+                "this replica cannot read return %d of originalPosition=%d"
+                    .formatted(action.returnIndex() - 1, action.originalPosition()),
+                isAhead ? Cause.NOT_EXECUTED : Cause.HISTORY_GAP));
+      }
+      Cause cause =
+          previous != null || action.returnIndex() == 0 ? Cause.MISSTATEMENT : Cause.NOT_EXECUTED;
       return Optional.ofNullable(Returns.findMismatch(bankId, transfer, original, previous))
-          .map(
-              description ->
-                  new Mismatch(description, previous != null || action.returnIndex() == 0));
+          .map(description -> new Mismatch(description, cause));
     }
 
     private void applyResult(Optional<Mismatch> mismatch) {
       if (mismatch.isEmpty() && ++verifiedCount < returns.size()) {
         startAttempt();
       } else if (mismatch.isPresent()
-          && !mismatch.get().isFinal()
+          && mismatch.get().cause() == Cause.NOT_EXECUTED
           && retryCount < MAX_RETRY_COUNT) {
         scheduler.schedule(RETRY_DELAY_NANOS << retryCount++, this::startAttempt);
       } else {
-        onChecked.accept(mismatch.map(Mismatch::description));
+        onChecked.accept(mismatch);
       }
     }
   }

@@ -2,7 +2,6 @@ package io.kestrel.testkit.ordering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.RangeSet;
 import io.kestrel.core.sync.index.HistoryIndexer;
@@ -15,8 +14,6 @@ import io.kestrel.protocol.genesis.Recovery;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.testkit.disk.SimulatedDisk;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** Which gaps a replica may cover with the keys of its own chain's batches. */
@@ -109,12 +106,5 @@ class SkippedIdsTest {
         harness.chains,
         genesis.getConfigurations().getFirst().voters().getFirst().getIdentityKey(),
         new UnusedWorkers());
-  }
-
-  private static final class UnusedWorkers implements Workers {
-    @Override
-    public <T> void submit(Pool pool, Supplier<T> task, Consumer<T> onResult) {
-      throw new AssertionError("a task was submitted to pool=" + pool);
-    }
   }
 }

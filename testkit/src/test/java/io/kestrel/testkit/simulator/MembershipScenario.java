@@ -181,7 +181,7 @@ abstract class MembershipScenario {
     return replica.getReplica().getStatus().sync();
   }
 
-  private TransferReceipt submitUntilSaved(int bankId, Transfer transfer) {
+  TransferReceipt submitUntilSaved(int bankId, Transfer transfer) {
     AtomicReference<CompletableFuture<Outcome>> outcome =
         new AtomicReference<>(simulation.getBanks().submit(bankId, transfer));
     runUntil(
