@@ -1,5 +1,10 @@
 package io.kestrel.client;
 
+import java.util.Collection;
+import io.kestrel.client.internal.submission.OpenCall;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.internal.ConnectionCore;
@@ -44,19 +49,18 @@ public final class BankClient extends AccountReader {
   private final BankQueue bank;
   private final KeyPolicy keyPolicy;
   private final ResendCheck resendCheck;
-  private final long timeoutNanos;
+  private final @Nullable OpenCall openCall;
 
   BankClient(
       ConnectionCore core,
       Duration timeout,
       BankQueue bank,
       KeyPolicy keyPolicy,
-      ResendCheck resendCheck) {
-    super(core, timeout);
+      ResendCheck resendCheck, @Nullable OpenCall openCall) { super(core, timeout);
     this.bank = bank;
     this.keyPolicy = keyPolicy;
     this.resendCheck = resendCheck;
-    this.timeoutNanos = timeout.toNanos();
+    this.openCall = openCall;
   }
 
   public int getBankId() {
@@ -65,7 +69,7 @@ public final class BankClient extends AccountReader {
 
   /** Returns a client of the same bank whose calls have another deadline. */
   public BankClient withTimeout(Duration timeout) {
-    return new BankClient(core, timeout, bank, keyPolicy, resendCheck);
+    return new BankClient(core, timeout, bank, keyPolicy, resendCheck, openCall);
   }
 
   /**
@@ -75,7 +79,7 @@ public final class BankClient extends AccountReader {
    */
   public BankClient withKeyPolicy(KeyPolicy newKeyPolicy) {
     return new BankClient(
-        core, getTimeout(), bank, requireNonNull(newKeyPolicy, "keyPolicy"), resendCheck);
+        core, timeout, bank, requireNonNull(newKeyPolicy, "keyPolicy"), resendCheck, openCall);
   }
 
   /**
@@ -89,7 +93,7 @@ public final class BankClient extends AccountReader {
         new ResendIndex(
             requireNonNull(indexFile, "indexFile"), core.getSigning().networkId(), getBankId());
     return new BankClient(
-        core, getTimeout(), bank, keyPolicy, new ResendCheck(index, resendCheck.isConfirmedNew()));
+        core, timeout, bank, keyPolicy, new ResendCheck(index, resendCheck.isConfirmedNew()), openCall);
   }
 
   /**
@@ -99,7 +103,26 @@ public final class BankClient extends AccountReader {
    */
   public BankClient withConfirmedNew() {
     return new BankClient(
-        core, getTimeout(), bank, keyPolicy, new ResendCheck(resendCheck.index(), true));
+        core, timeout, bank, keyPolicy, new ResendCheck(resendCheck.index(), true), openCall); }
+
+  /**
+   * Begins a call that reads before it submits {@code keys}. Its deadline is this client's timeout from now.
+   * A key that is not yet known may be omitted if the connection has a state file.
+   */
+  public BankCall beginCall(Collection<UUID> keys) {
+    OpenCall call = core.getSubmittingCalls().beginCall(bank, keys, computeDeadlineNanos(), openCall);
+    return new BankCall(new BankClient(core, timeout, bank, keyPolicy, resendCheck, call), call);
+  }
+
+  /** Runs {@code steps}, which read and then submit {@code keys}, as one {@link BankCall}. */
+  public CompletableFuture<Outcome> submitAfterReads(
+      Collection<UUID> keys, Function<BankClient, CompletableFuture<Outcome>> steps) {
+    return beginCall(keys).runSteps(steps, outcome -> outcome);
+  }
+
+  private long computeDeadlineNanos() {
+    long deadlineNanos = core.getScheduler().getMonotonicNanos() + timeout.toNanos();
+    return openCall == null || deadlineNanos - openCall.getDeadlineNanos() < 0 ? deadlineNanos : openCall.getDeadlineNanos();
   }
 
   /**
@@ -164,7 +187,7 @@ public final class BankClient extends AccountReader {
    */
   public CompletableFuture<Outcome> cancelTransfer(Transfer transfer) {
     requireUnreservedKeys(transfer);
-    return core.getSubmitter().cancel(bank, transfer, keyPolicy, resendCheck, timeoutNanos);
+    return core.getSubmitter().cancel(bank, transfer, keyPolicy, resendCheck, computeDeadlineNanos(), openCall);
   }
 
   /** Reads the bank's migration and key policy. */
@@ -190,6 +213,13 @@ public final class BankClient extends AccountReader {
    */
   public CompletableFuture<Verified<BankIdentity>> migrateBank(KeyPolicy keyPolicy) {
     requireNonNull(keyPolicy, "keyPolicy");
+    if (openCall != null) { return migrateIfNeeded(keyPolicy); }
+try (BankCall call = beginCall(List.of())) {
+      return call.getClient().migrateIfNeeded(keyPolicy);
+    }
+  }
+
+  private CompletableFuture<Verified<BankIdentity>> migrateIfNeeded(KeyPolicy keyPolicy) {
     return getIdentity()
         .thenCompose(
             identity ->
@@ -238,7 +268,7 @@ public final class BankClient extends AccountReader {
   private CompletableFuture<Outcome> submitTransfer(Transfer transfer, boolean isResubmission) {
     requireSubmittable(requireNonNull(transfer, "transfer"));
     return core.getSubmitter()
-        .submit(bank, transfer, keyPolicy, resendCheck, timeoutNanos, isResubmission);
+        .submit(bank, transfer, keyPolicy, resendCheck, computeDeadlineNanos(), isResubmission, openCall);
   }
 
   private static void requireUnreservedKeys(Transfer transfer) {
@@ -401,7 +431,7 @@ public final class BankClient extends AccountReader {
 
   /**
    * Pays back {@code amount} of the settled transfer to this bank at {@code originalPosition}. It
-   * reads the earlier returns first. If that fails, so does the future, and this call sent nothing.
+   * reads the earlier returns first. The future fails, and this call sent nothing, if the position has no such transfer or cannot be read. An outage or the deadline gives an outcome, as in {@link #submit}.
    *
    * @param id a new ID of this bank, to be reused in retries
    */
@@ -418,8 +448,12 @@ public final class BankClient extends AccountReader {
       UUID id, long originalPosition, long amount, byte[] reference, int recoveryCount) {
     ReturnSubmitter.Order order =
         new ReturnSubmitter.Order(id, originalPosition, amount, reference);
-    return checkPosition(originalPosition, recoveryCount)
-        .thenCompose(ignored -> core.getReturnSubmitter().submitReturn(this, order));
+    BankCall call = beginCall(List.of(id));
+    return call.runSteps(
+        client ->
+            checkPosition(originalPosition, recoveryCount)
+                .thenCompose(ignored -> core.getReturnSubmitter().submitReturn(client, order, call::reportRecorded)),
+        outcome -> outcome);
   }
 
   /** Opens the bank's feed at {@code firstPosition}. Use one feed per bank and connection. */
@@ -443,8 +477,9 @@ public final class BankClient extends AccountReader {
     bank.setPrincipal(core.addBankPrincipal(bank.getBankId(), keyId, signer));
   }
 
-  @Override
-  boolean mayHaveHistory() {
+  @Override @Nullable OpenCall getOpenCall() { return openCall; }
+
+@Override boolean mayHaveHistory() {
     return bank.mayHaveHistory();
   }
 

@@ -1,5 +1,10 @@
 package io.kestrel.client;
 
+import io.kestrel.client.internal.session.Failures;
+import io.kestrel.protocol.api.ErrorCode;
+import org.jspecify.annotations.Nullable;
+import io.kestrel.client.internal.submission.OpenCall;
+
 import io.kestrel.client.internal.ConnectionCore;
 import io.kestrel.client.internal.read.StatementPoll;
 import io.kestrel.client.internal.session.CallContext;
@@ -22,7 +27,7 @@ import java.util.function.Function;
  */
 public abstract sealed class PrincipalClient permits AccountReader, OperatorClient {
   final ConnectionCore core;
-  private final Duration timeout;
+  final Duration timeout;
 
   PrincipalClient(ConnectionCore core, Duration timeout) {
     ClientSettings.validateTimeout(timeout);
@@ -32,9 +37,19 @@ public abstract sealed class PrincipalClient permits AccountReader, OperatorClie
 
   abstract Principal getPrincipal();
 
-  /** Returns the deadline of each call of this client. */
+  /** Returns the call of which this client's calls are steps, if any. */
+  @Nullable OpenCall getOpenCall() {
+    return null;
+  }
+
+  /** Returns the timeout of this client's next call. Within a {@link BankCall}, it is at most the time that remains. */
   public final Duration getTimeout() {
-    return timeout;
+    OpenCall call = getOpenCall();
+    if (call == null) {
+      return timeout;
+    }
+    long remainingNanos = call.getDeadlineNanos() - core.getScheduler().getMonotonicNanos();
+    return Duration.ofNanos(Math.max(0, Math.min(timeout.toNanos(), remainingNanos)));
   }
 
   /** Reads the ledger's size and root, and whether they may be stale. */
@@ -99,12 +114,11 @@ public abstract sealed class PrincipalClient permits AccountReader, OperatorClie
                 .thenApply(directory -> new Verified<>(directory, head)));
   }
 
-  final <T> CompletableFuture<T> runCall(Function<CallContext, CompletableFuture<T>> body) {
+  @SuppressWarnings("FutureReturnValueIgnored")
+final <T> CompletableFuture<T> runCall(Function<CallContext, CompletableFuture<T>> body) {
     // An answer that still waits for the topology at the deadline is returned without it.
     AtomicReference<Optional<T>> answer = new AtomicReference<>(Optional.empty());
-    return core.runCall(
-        new CallContext(this::getPrincipal),
-        timeout,
+    CompletableFuture<T> result = core.runCall( new CallContext(this::getPrincipal), getTimeout(),
         callContext ->
             body.apply(callContext)
                 .thenCompose(
@@ -115,6 +129,18 @@ public abstract sealed class PrincipalClient permits AccountReader, OperatorClie
                           .thenApply(ignored -> value);
                     }),
         answer::get);
+    OpenCall call = getOpenCall();
+    if (call != null) {
+      call.getUnsentOutcome().thenAccept(outcome -> result.completeExceptionally(createEndFailure(outcome)));
+    }
+    return result;
+  }
+
+  private static KestrelException createEndFailure(Outcome outcome) {
+    return new KestrelException(
+        outcome instanceof Outcome.Refused refused
+            ? Failures.create(refused.code(), refused.detail())
+            : Failures.create(ErrorCode.DEADLINE_EXCEEDED, "the read's call has ended"));
   }
 
   /**

@@ -1,5 +1,11 @@
 package io.kestrel.command;
 
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.HashSet;
+import java.util.Set;
+
 import io.kestrel.client.BankClient;
 import io.kestrel.client.BankIdentity;
 import io.kestrel.client.Outcome;
@@ -31,27 +37,28 @@ public final class PaymentKeySelector {
   }
 
   /**
-   * Returns the client that submits the keys of {@code identifier} under the bank's key policy.
+   * Begins a call, reads what the keys of {@code identifier} depend on, and passes {@code submit} the
+   * client that applies the bank's key policy.
    *
    * @throws InputException if the keys may miss an earlier submission of the payment
    */
-  public BankClient selectClient(PaymentIdentifier identifier) {
-    BankClient client = identifier.isConfirmedNew() ? bank.withConfirmedNew() : bank;
-    if (identifier.hasTransactionId()) {
-      BankIdentity identity = requireCoverage(identifier);
-      if (identity.isMigrated() && identity.keyPolicy() == null) {
-        // A later choice of another policy would let a resend pay again.
-        identity = awaiter.awaitCall(bank.migrateBank(KeyPolicy.UETR_AND_TX_ID)).value();
-        finalIdentity = identity;
-        requireCoverage(identifier);
-      }
-      if (identity.keyPolicy() == KeyPolicy.UETR_ONLY) {
-        return client.withKeyPolicy(KeyPolicy.UETR_ONLY);
-      }
-    } else if (!identifier.hasUuid()) {
-      requireCoverage(identifier);
-    }
-    return client;
+  public CompletableFuture<Outcome> submitPayment(
+      PaymentIdentifier identifier, Function<BankClient, CompletableFuture<Outcome>> submit) {
+    return submitPayments(List.of(identifier), clients -> submit.apply(clients.getFirst()), outcome -> outcome);
+  }
+
+  /**
+   * Does the same for several payments, with one client for each. An invalid identifier fails the
+   * call before any payment is submitted.
+   *
+   * @param mapUnsent gives the result if the call ends before it has submitted anything
+   */
+  public <T> CompletableFuture<T> submitPayments(
+      List<PaymentIdentifier> identifiers,
+      Function<List<BankClient>, CompletableFuture<T>> submit,
+      Function<Outcome, T> mapUnsent) {
+    List<UUID> keys = identifiers.stream().flatMap(identifier -> identifier.keys().toList().stream()).toList();
+    return bank.beginCall(keys).runSteps(client -> submit.apply(selectClients(client, identifiers)), mapUnsent);
   }
 
   /**
@@ -60,31 +67,63 @@ public final class PaymentKeySelector {
    * @throws InputException if the payment may be recorded under none of them
    */
   public Outcome cancelPayment(PaymentIdentifier identifier) {
-    return selectClient(identifier).cancelTransfer(identifier.keys()).join();
+    return submitPayment(identifier, client -> client.cancelTransfer(identifier.keys())).join();
   }
 
-  private boolean isAnyKeyRecorded(List<UUID> keys) {
-    return !awaiter.awaitCall(bank.findOutcomes(keys)).value().isEmpty();
+  private List<BankClient> selectClients(BankClient client, List<PaymentIdentifier> identifiers) {
+    List<PaymentIdentifier> dependents =
+        identifiers.stream().filter(identifier -> identifier.hasTransactionId() || !identifier.hasUuid()).toList();
+    boolean isUetrOnly =
+        !dependents.isEmpty() && readCoveringIdentity(client, dependents).keyPolicy() == KeyPolicy.UETR_ONLY;
+    return identifiers.stream()
+        .map(
+            identifier -> {
+              BankClient selected = identifier.isConfirmedNew() ? client.withConfirmedNew() : client;
+              return isUetrOnly && identifier.hasTransactionId() ? selected.withKeyPolicy(KeyPolicy.UETR_ONLY) : selected;
+            })
+        .toList();
   }
 
-  private BankIdentity requireCoverage(PaymentIdentifier identifier) {
+  private BankIdentity readCoveringIdentity(BankClient client, List<PaymentIdentifier> identifiers) {
     BankIdentity identity = finalIdentity;
     if (identity == null) {
-      identity = awaiter.awaitCall(bank.getIdentity()).value();
+      identity = awaiter.awaitCall(client.getIdentity()).value();
       if (identity.keyPolicy() != null) {
         finalIdentity = identity;
       }
     }
-    String gap = identifier.findCoverageGap(identity);
-    // A recorded key closes the gap. The TxId's, which is the last, does not if the bank reuses
-    // TxIds.
-    List<UUID> keys = identifier.possibleKeys();
-    if (identity.keyPolicy() == KeyPolicy.UETR_ONLY) {
-      keys = keys.subList(0, keys.size() - 1);
-    }
-    if (gap != null && (keys.isEmpty() || !isAnyKeyRecorded(keys))) {
-      throw identifier.createCoverageError(gap);
+    requireCoverage(client, identity, identifiers);
+    if (identity.isMigrated()
+        && identity.keyPolicy() == null
+        && identifiers.stream().anyMatch(PaymentIdentifier::hasTransactionId)) {
+      // A later choice of another policy would let a resend pay again.
+      identity = awaiter.awaitCall(client.migrateBank(KeyPolicy.UETR_AND_TX_ID)).value();
+      finalIdentity = identity;
+      requireCoverage(client, identity, identifiers);
     }
     return identity;
+  }
+
+  private void requireCoverage(BankClient client, BankIdentity identity, List<PaymentIdentifier> identifiers) {
+    List<PaymentIdentifier> uncovered =
+        identifiers.stream().filter(identifier -> identifier.findCoverageGap(identity) != null).toList();
+    List<UUID> keys =
+        uncovered.stream().flatMap(identifier -> listClosingKeys(identifier, identity).stream()).distinct().toList();
+    Set<UUID> recordedKeys = new HashSet<>();
+    for (int start = 0; start < keys.size(); start += BankClient.MAX_LOOKUP_COUNT) {
+      List<UUID> page = keys.subList(start, Math.min(keys.size(), start + BankClient.MAX_LOOKUP_COUNT));
+      recordedKeys.addAll(awaiter.awaitCall(client.findOutcomes(page)).value().keySet());
+    }
+    for (PaymentIdentifier identifier : uncovered) {
+      if (listClosingKeys(identifier, identity).stream().noneMatch(recordedKeys::contains)) {
+        throw identifier.createCoverageError(requireNonNull(identifier.findCoverageGap(identity)));
+      }
+    }
+  }
+
+  /** A recorded key closes a gap. The TxId's, which is the last, does not if the bank reuses TxIds. */
+  private static List<UUID> listClosingKeys(PaymentIdentifier identifier, BankIdentity identity) {
+    List<UUID> keys = identifier.possibleKeys();
+    return identity.keyPolicy() == KeyPolicy.UETR_ONLY ? keys.subList(0, keys.size() - 1) : keys;
   }
 }

@@ -1,5 +1,9 @@
 package io.kestrel.gateway;
 
+import java.util.concurrent.CompletableFuture;
+import io.kestrel.client.Outcome;
+import java.util.function.Function;
+
 import static io.kestrel.gateway.HttpError.awaitAnswer;
 import static java.net.HttpURLConnection.HTTP_OK;
 
@@ -77,7 +81,7 @@ record SettlementRoutes(
     Transfer reservation = payment.transfer();
     return submissions.awaitOutcome(
         reservation.id(),
-        submissions.selectClient(payment).submit(reservation),
+        submissions.submitPayment(payment),
         ResultCode.RESERVED);
   }
 
@@ -93,19 +97,26 @@ record SettlementRoutes(
 
   private Response commitReservation(HttpCall call) throws IOException, InterruptedException {
     Reply reply = readReply(call, List.of("transfer_id", "amount"));
-    TransferReceipt reservation =
-        awaitAnswer(bank.getReservation(call.getNumber("position"), call.getRecoveryCount()));
-    long amount = reply.parseAmount(reservation.getTransfer());
-    return submissions.awaitOutcome(
-        reply.id(), bank.commitReservation(reply.id(), reservation, amount), ResultCode.OK);
+    return submitAfterReads(
+        reply.id(),
+        ResultCode.OK,
+        client -> {
+          TransferReceipt reservation = readReservationEntry(client, call);
+          return client.commitReservation(reply.id(), reservation, reply.parseAmount(reservation.getTransfer()));
+        });
   }
 
   private Response rejectReservation(HttpCall call) throws IOException, InterruptedException {
     UUID id = readReply(call, List.of("transfer_id")).id();
-    TransferReceipt reservation =
-        awaitAnswer(bank.getReservation(call.getNumber("position"), call.getRecoveryCount()));
-    return submissions.awaitOutcome(
-        id, bank.rejectReservation(id, reservation), ResultCode.REJECTED);
+    return submitAfterReads(id, ResultCode.REJECTED, client -> client.rejectReservation(id, readReservationEntry(client, call)));
+  }
+
+  private static TransferReceipt readReservationEntry(BankClient client, HttpCall call) {
+    return awaitAnswer(client.getReservation(call.getNumber("position"), call.getRecoveryCount()));
+  }
+
+  private Response submitAfterReads(UUID id, ResultCode expectedResult, Function<BankClient, CompletableFuture<Outcome>> steps) {
+    return submissions.awaitOutcome(id, bank.submitAfterReads(List.of(id), steps), expectedResult);
   }
 
   private Response readReservation(HttpCall call) {
@@ -117,14 +128,14 @@ record SettlementRoutes(
   private Response returnTransfer(HttpCall call) throws IOException, InterruptedException {
     Reply reply = readReply(call, List.of("transfer_id", "amount", "reference"));
     long position = call.getNumber("position");
-    long amount =
-        reply.parseAmount(
-            awaitAnswer(bank.getSettledTransfer(position, call.getRecoveryCount())).getTransfer());
-    return submissions.awaitOutcome(
+    int recoveryCount = call.getRecoveryCount();
+    return submitAfterReads(
         reply.id(),
-        bank.returnTransfer(
-            reply.id(), position, amount, reply.reference(), call.getRecoveryCount()),
-        ResultCode.OK);
+        ResultCode.OK,
+        client -> {
+          Transfer original = awaitAnswer(client.getSettledTransfer(position, recoveryCount)).getTransfer();
+          return client.returnTransfer(reply.id(), position, reply.parseAmount(original), reply.reference(), recoveryCount);
+        });
   }
 
   private Response readReturns(HttpCall call) {

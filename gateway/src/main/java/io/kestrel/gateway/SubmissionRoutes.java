@@ -1,5 +1,7 @@
 package io.kestrel.gateway;
 
+import java.util.ArrayList;
+
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
 import static java.net.HttpURLConnection.HTTP_GATEWAY_TIMEOUT;
@@ -86,8 +88,8 @@ final class SubmissionRoutes {
     }
   }
 
-  BankClient selectClient(TransferParser.Payment payment) {
-    return keySelector.selectClient(payment.identifier());
+  CompletableFuture<Outcome> submitPayment(TransferParser.Payment payment) {
+    return keySelector.submitPayment(payment.identifier(), client -> client.submit(payment.transfer()));
   }
 
   ConcurrencyLimit.Reservation reserveTransfers(int transferCount) {
@@ -123,27 +125,34 @@ final class SubmissionRoutes {
     // The limit may have been reached while the body arrived.
     responseWriter.requireCapacity();
     try (var _ = openTransfers.reserveUnits(transferCount)) {
-      // An invalid identifier fails the call before any payment is submitted.
-      List<BankClient> clients = payments.stream().map(this::selectClient).toList();
       long startNanos = System.nanoTime();
       metrics.startSubmission(transferCount);
-      List<CompletableFuture<Answer>> futures =
-          IntStream.range(0, transferCount)
-              .mapToObj(index -> startTransfer(clients.get(index), payments.get(index).transfer()))
-              .toList();
-      List<Answer> answers = futures.stream().map(CompletableFuture::join).toList();
-      metrics.finishSubmission(transferCount, System.nanoTime() - startNanos);
-      return answers;
+      try {
+        return keySelector
+            .submitPayments(
+                payments.stream().map(TransferParser.Payment::identifier).toList(),
+                clients -> startTransfers(clients, payments),
+                outcome -> payments.stream().map(payment -> createAnswer(payment, outcome)).toList())
+            .join();
+      } finally {
+        metrics.finishSubmission(transferCount, System.nanoTime() - startNanos);
+      }
     }
   }
 
-  private CompletableFuture<Answer> startTransfer(BankClient bank, Transfer transfer) {
-    return bank.submit(transfer)
-        .thenApply(
-            outcome -> {
-              metrics.countOutcome(outcome);
-              return new Answer(selectStatus(outcome), OutcomeView.create(transfer.id(), outcome));
-            });
+  private CompletableFuture<List<Answer>> startTransfers(List<BankClient> clients, List<TransferParser.Payment> payments) {
+    List<CompletableFuture<Answer>> answers = new ArrayList<>();
+    for (int index = 0; index < payments.size(); index++) {
+      TransferParser.Payment payment = payments.get(index);
+      answers.add(clients.get(index).submit(payment.transfer()).thenApply(outcome -> createAnswer(payment, outcome)));
+    }
+    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> answers.stream().map(CompletableFuture::join).toList());
+  }
+
+  private Answer createAnswer(TransferParser.Payment payment, Outcome outcome) {
+    metrics.countOutcome(outcome);
+    return new Answer(selectStatus(outcome), OutcomeView.create(payment.transfer().id(), outcome));
   }
 
   /** Only moved money is a success, so a caller that checks nothing but the status is safe. */

@@ -1,5 +1,8 @@
 package io.kestrel.paymentfiles;
 
+
+import io.kestrel.client.BankCall;
+
 import io.kestrel.client.BankClient;
 import io.kestrel.client.BankIdentity;
 import io.kestrel.client.Directory;
@@ -117,13 +120,13 @@ public final class MessageService implements AutoCloseable {
     if (header == null) {
       return rejectMessage(message, message.errors);
     }
-    LedgerClient ledger = new CachedClient(outcomeListener);
-    try {
+    try (BankCall call = bank.beginCall(List.of())) {
+LedgerClient ledger = new CachedClient(call.getClient(), outcomeListener);
       if (header.ordersPayments(message.options)) {
         return submitPayments(ledger, message, header);
       }
       Writer report = new StringBuilderWriter();
-      FollowUpRun run = new FollowUpRun(bank, ledger, message.spool, header, outcomeListener);
+      FollowUpRun run = new FollowUpRun(call.getClient(), ledger, message.spool, header, outcomeListener);
       Set<State> states = run.writeReport(report, status -> status).keySet();
       return new Answer(report.toString(), states, run.getReadErrorCodes());
     } catch (InputException exception) {
@@ -169,8 +172,7 @@ public final class MessageService implements AutoCloseable {
     private final Consumer<Outcome> outcomeListener;
     private BankStateCache.@Nullable Snapshot snapshot;
 
-    CachedClient(Consumer<Outcome> outcomeListener) {
-      super(bank);
+    CachedClient(BankClient callClient, Consumer<Outcome> outcomeListener) { super(callClient);
       this.outcomeListener = outcomeListener;
     }
 

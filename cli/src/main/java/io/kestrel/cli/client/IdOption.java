@@ -1,5 +1,11 @@
 package io.kestrel.cli.client;
 
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import io.kestrel.client.Outcome;
+import java.util.function.Function;
+import io.kestrel.client.BankClient;
+
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.PaymentIdentifier;
 import java.util.UUID;
@@ -16,10 +22,35 @@ final class IdOption {
 
   UUID getOrCreateId(OutputOptions output) {
     if (id == null) {
-      id = UUID.randomUUID().toString();
-      // If this process dies, the ID is the only way to learn the outcome.
-      output.printProgress("Submitting with --id " + id);
+      UUID key = UUID.randomUUID();
+id = key.toString();
+announceId(output, key);
     }
     return PaymentIdentifier.parseFields(id, null, null).keys().id();
+  }
+
+  /**
+   * Runs {@code read}, and the submission that it returns for the ID, as one call. A random ID is
+   * announced only once the reads have succeeded.
+   */
+  SubmissionCommand.Submission submitAfterReads(
+      BankClient bank, OutputOptions output, Function<BankClient, Function<UUID, CompletableFuture<Outcome>>> read) {
+    UUID key = id == null ? UUID.randomUUID() : getOrCreateId(output);
+    return new SubmissionCommand.Submission(
+        key,
+        bank.submitAfterReads(
+            List.of(key),
+            client -> {
+              Function<UUID, CompletableFuture<Outcome>> submit = read.apply(client);
+              if (id == null) {
+                announceId(output, key);
+              }
+              return submit.apply(key);
+            }));
+  }
+
+  /** If this process dies, the ID is the only way to learn the outcome. */
+  private static void announceId(OutputOptions output, UUID key) {
+    output.printProgress("Submitting with --id " + key);
   }
 }

@@ -1,5 +1,7 @@
 package io.kestrel.cli.client;
 
+
+
 import io.kestrel.client.BankClient;
 import io.kestrel.client.ReservationStatus;
 import io.kestrel.client.TransferReceipt;
@@ -92,12 +94,8 @@ public final class ReservationCommand {
       Transfer payment =
           identifier.createTransfer(
               payerAccount, payeeAccount, minorUnits, currency, referenceBytes);
-      BankClient bank =
-          new PaymentKeySelector(connection.getBank(), connection::await).selectClient(identifier);
-      if (idOptions.isEmpty()) {
-        output.printProgress("Submitting with --id " + payment.id());
-      }
-      return new Submission(payment.id(), bank.createReservation(payment, deadlineTime));
+      if (idOptions.isEmpty()) { output.printProgress("Submitting with --id " + payment.id()); }
+return new Submission(payment.id(), new PaymentKeySelector(connection.getBank(), connection::await).submitPayment(identifier, bank -> bank.createReservation(payment, deadlineTime)));
     }
   }
 
@@ -130,14 +128,9 @@ public final class ReservationCommand {
 
     @Override
     Submission startSubmission(ProfileConnection connection) {
-      BankClient bank = connection.getBank();
-      TransferReceipt reservation =
-          connection.await(bank.getReservation(position, recoveries.getCount()));
-      Transfer reserved = reservation.getTransfer();
-      long minorUnits =
-          amount == null ? reserved.amount() : Amounts.parse(amount, reserved.currency());
-      UUID commitId = id.getOrCreateId(output);
-      return new Submission(commitId, bank.commitReservation(commitId, reservation, minorUnits));
+      return id.submitAfterReads(connection.getBank(), output, bank -> {
+TransferReceipt reservation = connection.await(bank.getReservation(position, recoveries.getCount())); Transfer reserved = reservation.getTransfer(); long minorUnits = amount == null ? reserved.amount() : Amounts.parse(amount, reserved.currency());
+return commitId -> bank.commitReservation(commitId, reservation, minorUnits); });
     }
   }
 
@@ -161,11 +154,9 @@ public final class ReservationCommand {
 
     @Override
     Submission startSubmission(ProfileConnection connection) {
-      BankClient bank = connection.getBank();
-      TransferReceipt reservation =
-          connection.await(bank.getReservation(position, recoveries.getCount()));
-      UUID rejectionId = id.getOrCreateId(output);
-      return new Submission(rejectionId, bank.rejectReservation(rejectionId, reservation));
+      return id.submitAfterReads(connection.getBank(), output, bank -> {
+TransferReceipt reservation = connection.await(bank.getReservation(position, recoveries.getCount()));
+return rejectionId -> bank.rejectReservation(rejectionId, reservation); });
     }
   }
 

@@ -1,5 +1,7 @@
 package io.kestrel.cli.client;
 
+
+
 import io.kestrel.client.BankClient;
 import io.kestrel.client.ReturnStatus;
 import io.kestrel.client.Verified;
@@ -64,17 +66,14 @@ public final class ReturnCommand {
 
     @Override
     Submission startSubmission(ProfileConnection connection) {
-      BankClient bank = connection.getBank();
       byte[] referenceBytes = PaymentIdOptions.encodeText("--reference", reference);
+      return id.submitAfterReads(connection.getBank(), output, bank -> {
       Transfer original =
           connection.await(bank.getSettledTransfer(position, recoveries.getCount())).getTransfer();
       long minorUnits =
           amount == null ? original.amount() : Amounts.parse(amount, original.currency());
-      UUID returnId = id.getOrCreateId(output);
-      return new Submission(
-          returnId,
-          bank.returnTransfer(
-              returnId, position, minorUnits, referenceBytes, recoveries.getCount()));
+      return returnId -> bank.returnTransfer(returnId, position, minorUnits, referenceBytes, recoveries.getCount());
+      });
     }
   }
 

@@ -140,14 +140,13 @@ final class TransferSubmitCommand implements Callable<Integer> {
     Transfer transfer = createTransfer(identifier);
     receiptFile.checkWritable();
     try (ProfileConnection connection = connectionOptions.openConnection()) {
-      BankClient bank =
-          new PaymentKeySelector(connection.getBank(), connection::await).selectClient(identifier);
+      PaymentKeySelector selector = new PaymentKeySelector(connection.getBank(), connection::await);
       if (idOptions.isEmpty()) {
         // If this process dies, the ID is the only way to learn the outcome.
         output.printProgress("Submitting with --id " + transfer.id());
       }
       // The submission has its own deadline. A second timer could end the command with no outcome.
-      Outcome outcome = bank.submit(transfer).join();
+      Outcome outcome = selector.submitPayment(identifier, bank -> bank.submit(transfer)).join();
       OutcomeView view = OutcomeView.create(transfer.id(), outcome);
       String idText = idOptions.isEmpty() ? "--id " + view.transferId() : "the same IDs";
       output.printOutcome(

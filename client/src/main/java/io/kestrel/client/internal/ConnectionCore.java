@@ -1,5 +1,8 @@
 package io.kestrel.client.internal;
 
+import io.kestrel.client.internal.submission.OpenCalls;
+
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -74,7 +77,7 @@ public final class ConnectionCore {
   private final StoppableScheduler scheduler;
   private final StatisticsCollector statistics;
   private final SessionEnvironment environment;
-  private final ReturnSubmitter returnSubmitter = new ReturnSubmitter();
+  private final ReturnSubmitter returnSubmitter;
   private final Map<Principal, Signer> signers = new ConcurrentHashMap<>();
   private final TrustedState trustedState;
   private final DirectoryReader directoryReader = new DirectoryReader();
@@ -82,6 +85,7 @@ public final class ConnectionCore {
   private final Router router;
   private final SentIdRecorder sentIdRecorder;
   private final Submitter submitter;
+private final OpenCalls submittingCalls;
   private final LedgerReads reads;
   private final TransferReads transferReads;
   private final ProofExporter exporter;
@@ -144,9 +148,10 @@ public final class ConnectionCore {
     AbsenceBasis absenceBasis = new AbsenceBasis(scheduler, router, reads);
     PaymentFollower follower = new PaymentFollower(scheduler, router, trustedState, absenceBasis);
     RefusalCheck refusals =
-        new RefusalCheck(
-            scheduler, router, trustedState, reporter, sentIdRecorder, follower, absenceBasis);
-    RequestResolver resolver =
+        new RefusalCheck(scheduler, router, trustedState, reporter, sentIdRecorder, follower, absenceBasis);
+    returnSubmitter = new ReturnSubmitter(this::execute);
+submittingCalls = new OpenCalls(scheduler, router, trustedState, reporter, sentIdRecorder);
+RequestResolver resolver =
         new RequestResolver(scheduler, trustedState, sentIdRecorder, refusals, follower);
     RequestTracker tracker =
         new RequestTracker(
@@ -184,6 +189,7 @@ public final class ConnectionCore {
           router.start();
           scheduler.schedulePeriodically(Router.TICK_NANOS, submitter::onTick);
           scheduler.schedulePeriodically(Router.TICK_NANOS, reads::onTick);
+scheduler.schedulePeriodically(Router.TICK_NANOS, submittingCalls::onTick);
         });
   }
 
@@ -216,7 +222,9 @@ public final class ConnectionCore {
     return submitter;
   }
 
-  public SigningContext getSigning() {
+  public OpenCalls getSubmittingCalls() { return submittingCalls; }
+
+public SigningContext getSigning() {
     return environment.signing();
   }
 
@@ -417,7 +425,8 @@ public final class ConnectionCore {
     execute(
         () -> {
           scheduler.stop();
-          submitter.close();
+          submittingCalls.close();
+submitter.close();
           calls.forEach(call -> call.completeExceptionally(new KestrelException(Failures.CLOSED)));
           router.close();
           trustedState.close();

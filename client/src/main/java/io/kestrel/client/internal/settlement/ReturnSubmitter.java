@@ -1,5 +1,8 @@
 package io.kestrel.client.internal.settlement;
 
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.BankClient;
@@ -58,14 +61,24 @@ public final class ReturnSubmitter {
     }
   }
 
+  private final Executor executor;
   private final Map<Long, CompletableFuture<Outcome>> lastOutcomeByOriginal =
       new ConcurrentHashMap<>();
 
-  @SuppressWarnings("FutureReturnValueIgnored")
-  public CompletableFuture<Outcome> submitReturn(BankClient bank, Order order) {
+  public ReturnSubmitter(Executor executor) {
+    this.executor = executor;
+  }
+
+  /**
+   * Queues a return. One whose call ends meanwhile fails at its first read.
+   *
+   * @param bank the client of the return's call
+   * @param reportRecorded ends that call with an outcome that needs no submission
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") public CompletableFuture<Outcome> submitReturn(BankClient bank, Order order, Function<Outcome, CompletableFuture<Outcome>> reportRecorded) {
     CompletableFuture<Boolean> start = new CompletableFuture<>();
     CompletableFuture<Outcome> outcome =
-        start.thenCompose(ignored -> submitUnlessRecorded(bank, order));
+        start.thenCompose(ignored -> submitUnlessRecorded(bank, order, reportRecorded));
     CompletableFuture<Outcome> previous =
         lastOutcomeByOriginal.put(order.originalPosition(), outcome);
     outcome.whenComplete(
@@ -73,7 +86,8 @@ public final class ReturnSubmitter {
     if (previous == null) {
       start.complete(true);
     } else {
-      previous.whenComplete((value, failure) -> start.complete(true));
+      // A long queue of ended calls would otherwise overflow the stack.
+      previous.whenCompleteAsync((value, failure) -> start.complete(true), executor);
     }
     return outcome.copy();
   }
@@ -82,18 +96,18 @@ public final class ReturnSubmitter {
    * A recorded return that is sent again would take the next index, and add an entry. An original's
    * first return cannot be one, so it needs no look-up.
    */
-  private static CompletableFuture<Outcome> submitUnlessRecorded(BankClient bank, Order order) {
+  private static CompletableFuture<Outcome> submitUnlessRecorded(BankClient bank, Order order, Function<Outcome, CompletableFuture<Outcome>> reportRecorded) {
     return bank.getReturnStatus(order.originalPosition())
         .thenApply(status -> requirePayee(bank.getBankId(), status.value()))
         .thenCompose(
             status ->
                 status.lastReturn().isEmpty()
                     ? bank.submit(order.createTransfer(status))
-                    : submitLaterReturn(bank, order, status));
+                    : submitLaterReturn(bank, order, status, reportRecorded));
   }
 
   private static CompletableFuture<Outcome> submitLaterReturn(
-      BankClient bank, Order order, ReturnStatus status) {
+      BankClient bank, Order order, ReturnStatus status, Function<Outcome, CompletableFuture<Outcome>> reportRecorded) {
     return bank.findTransfer(order.id())
         .thenCompose(
             recorded ->
@@ -101,7 +115,7 @@ public final class ReturnSubmitter {
                     .value()
                     .map(
                         receipt ->
-                            CompletableFuture.completedFuture(order.compareRecorded(receipt)))
+                            reportRecorded.apply(order.compareRecorded(receipt)))
                     .orElseGet(() -> bank.submit(order.createTransfer(status))));
   }
 

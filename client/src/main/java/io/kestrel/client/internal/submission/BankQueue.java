@@ -270,8 +270,7 @@ public final class BankQueue {
       return;
     }
     Outcome refused =
-        new Outcome.Refused(
-            ErrorCode.DEADLINE_EXCEEDED, "not sent before its deadline: " + cause.get());
+        Submission.createDeadlineRefusal(cause.get());
     for (Submission submission : takeSubmissions(Integer.MAX_VALUE)) {
       if (submission.getRemainingNanos(nowNanos) <= 0) {
         submission.finish(refused);

@@ -40,9 +40,7 @@ public final class HistoryCheck {
   private static final int MAX_BATCH_COUNT =
       AbsenceStatement.MAX_ID_COUNT / Submission.MAX_LOOKUP_KEY_COUNT;
   private static final Outcome DEADLINE_REFUSAL =
-      new Outcome.Refused(
-          ErrorCode.DEADLINE_EXCEEDED,
-          "not sent before its deadline: the voters cannot look up its keys in the bank's history");
+      Submission.createDeadlineRefusal("the voters cannot look up its keys in the bank's history");
 
   private final Scheduler scheduler;
   private final TrustedState trustedState;

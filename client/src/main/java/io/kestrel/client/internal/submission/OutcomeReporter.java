@@ -51,17 +51,29 @@ public final class OutcomeReporter {
     this.diagnostics = diagnostics;
   }
 
-  /**
-   * Counts a new submission, and returns by how many {@code maxCount} is exceeded. As many refusals
-   * again may wait for the store, or those at the limit would keep the connection there.
-   */
-  int addOutstanding(Submission submission, int maxCount) {
+  void addOutstanding(Submission submission) {
     for (UUID id : submission.getIds()) {
-      openCounts.incrementCount(submission.getBankId(), id);
+      holdKey(submission.getBankId(), id);
     }
-    return Math.max(
-            unwithdrawnCount.incrementAndGet(), outstandingCount.incrementAndGet() - maxCount)
-        - maxCount;
+    unwithdrawnCount.incrementAndGet();
+    outstandingCount.incrementAndGet();
+  }
+
+  /**
+   * Returns by how many submissions {@code maxCount} is exceeded. As many refusals again may wait
+   * for the store, or those at the limit would keep the connection there.
+   */
+  int countExcess(int maxCount) {
+    return Math.max(unwithdrawnCount.get(), outstandingCount.get() - maxCount) - maxCount;
+  }
+
+  /** Prevents a refusal of {@code key} until {@link #releaseKey}. */
+  void holdKey(int bankId, UUID key) {
+    openCounts.incrementCount(bankId, key);
+  }
+
+  void releaseKey(int bankId, UUID key) {
+    openCounts.decrementCount(bankId, key);
   }
 
   /**
@@ -92,7 +104,7 @@ public final class OutcomeReporter {
       submission.markWithdrawn();
       unwithdrawnCount.decrementAndGet();
       for (UUID id : submission.getIds()) {
-        openCounts.decrementCount(submission.getBankId(), id);
+        releaseKey(submission.getBankId(), id);
       }
     }
   }

@@ -97,9 +97,13 @@ public final class RefusalCheck {
     this.absenceBasis = absenceBasis;
   }
 
+  static boolean needsLookup(Failure cause) {
+    return LOOKUP_CODES.contains(cause.getCode());
+  }
+
   /** Takes a submission that is in no queue, and in no request that can still be recorded. */
   void refuseSubmission(Submission submission, Failure cause) {
-    if (!LOOKUP_CODES.contains(cause.getCode()) && reporter.tryWithdraw(submission)) {
+    if (!needsLookup(cause) && reporter.tryWithdraw(submission)) {
       submission.refuse(cause);
       return;
     }

@@ -140,7 +140,7 @@ public final class RequestTracker {
 
   /** Sends submissions of one bank as one request, or refuses them if the signer fails. */
   void sendOrRefuse(ClusterSession session, ReplicaLink link, List<Submission> submissions) {
-    submissions.forEach(Submission::refuseIfWaitFailed);
+    refuseUnsendable(submissions);
     List<Submission> open =
         submissions.stream().filter(submission -> !submission.isFinished()).toList();
     try {
@@ -207,7 +207,7 @@ public final class RequestTracker {
     if (request.isFinished()) {
       return;
     }
-    request.listOpenSubmissions().forEach(Submission::refuseIfWaitFailed);
+    refuseUnsendable(request.listOpenSubmissions());
     for (Submission cancelled : sentIds.listCancelled(request.listOpenSubmissions())) {
       cancelled.finish(
           new Outcome.Unknown(
@@ -226,6 +226,11 @@ public final class RequestTracker {
     }
   }
 
+  private void refuseUnsendable(List<Submission> submissions) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    submissions.forEach(submission -> submission.refuseIfUnsendable(nowNanos));
+  }
+
   /** One scan per tick replaces two timers per request. */
   void onTick() {
     window.resizeIfDue(scheduler.getMonotonicNanos(), countSendableRequests(), sendableWeight);
@@ -235,7 +240,7 @@ public final class RequestTracker {
         home == null
             ? 0
             : TimeUnit.MILLISECONDS.toNanos(home.computeLowerBound(ReplicaState::getLingerMillis));
-    if (home == null || requests.isEmpty()) {
+    if (requests.isEmpty()) {
       return;
     }
     long nowNanos = scheduler.getMonotonicNanos();

@@ -1,5 +1,7 @@
 package io.kestrel.client.internal.submission;
 
+import io.kestrel.protocol.api.ErrorCode;
+
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.BankClient;
@@ -38,7 +40,7 @@ final class Submission {
   private final List<UUID> ids;
   private final @Nullable UUID reusedTxIdKey;
   private final ResendCheck resendCheck;
-  private final long timeoutNanos;
+  private final long deadlineNanos;
   private final OutcomeReporter reporter;
   private final CompletableFuture<Outcome> future = new CompletableFuture<>();
   private long startNanos;
@@ -62,8 +64,7 @@ final class Submission {
       Transfer payment,
       KeyPolicy keyPolicy,
       ResendCheck resendCheck,
-      long timeoutNanos,
-      boolean isResubmission,
+      long deadlineNanos, boolean isResubmission,
       OutcomeReporter reporter) {
     this.bank = bank;
     this.reusedTxIdKey = FormerKeys.findReusedTxIdKey(transfer, keyPolicy);
@@ -71,7 +72,7 @@ final class Submission {
     this.payment = reusedTxIdKey == null ? payment : payment.withAlternateId(null);
     this.ids = new PaymentKeys(transfer.id(), this.transfer.alternateId()).toList();
     this.resendCheck = resendCheck;
-    this.timeoutNanos = timeoutNanos;
+    this.deadlineNanos = deadlineNanos;
     this.isResubmission = isResubmission;
     this.reporter = reporter;
   }
@@ -265,11 +266,19 @@ final class Submission {
     waitFailure = failure;
   }
 
-  /** Another process may have refused the ID of a submission that lacked its lock or record. */
-  void refuseIfWaitFailed() {
+  /**
+   * Nothing is first sent after its deadline. Another process may have refused the ID of a submission that lacked its lock or record.
+   */
+  void refuseIfUnsendable(long nowNanos) {
     if (waitFailure != null) {
       refuse(waitFailure);
+    } else if (!isSent && getRemainingNanos(nowNanos) <= 0) {
+      finish(createDeadlineRefusal("the steps before its request took the whole timeout"));
     }
+  }
+
+  static Outcome createDeadlineRefusal(String cause) {
+    return new Outcome.Refused(ErrorCode.DEADLINE_EXCEEDED, "not sent before its deadline: " + cause);
   }
 
   CompletableFuture<Outcome> getFuture() {
@@ -277,8 +286,7 @@ final class Submission {
   }
 
   long getTimeoutNanos() {
-    return timeoutNanos;
-  }
+    return deadlineNanos - startNanos; }
 
   void startTimeout(long nowNanos) {
     startNanos = nowNanos;
@@ -289,11 +297,11 @@ final class Submission {
   }
 
   long getRemainingNanos(long nowNanos) {
-    return timeoutNanos - getAgeNanos(nowNanos);
+    return deadlineNanos - nowNanos;
   }
 
   long getDeadlineNanos() {
-    return startNanos + timeoutNanos;
+    return deadlineNanos;
   }
 
   /** Returns whether the transfer needs no further request. Its outcome may still be open. */

@@ -1,5 +1,7 @@
 package io.kestrel.client.internal.submission;
 
+import org.jspecify.annotations.Nullable;
+
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.internal.legacy.ResendCheck;
@@ -119,8 +121,7 @@ public final class Submitter {
       Transfer transfer,
       KeyPolicy keyPolicy,
       ResendCheck resendCheck,
-      long timeoutNanos,
-      boolean isResubmission) {
+      long deadlineNanos, boolean isResubmission, @Nullable OpenCall call) {
     return addSubmission(
         new Submission(
             bank,
@@ -128,9 +129,7 @@ public final class Submitter {
             transfer,
             keyPolicy,
             resendCheck,
-            timeoutNanos,
-            isResubmission,
-            reporter));
+            deadlineNanos, isResubmission, reporter), call);
   }
 
   /** Runs on any thread. */
@@ -161,7 +160,7 @@ public final class Submitter {
       Transfer payment,
       KeyPolicy keyPolicy,
       ResendCheck resendCheck,
-      long timeoutNanos) {
+      long deadlineNanos, @Nullable OpenCall call) {
     Transfer cancellation =
         Transfer.createCancellation(payment.id(), payment.alternateId())
             .withDerivedId(payment.hasDerivedId());
@@ -172,24 +171,26 @@ public final class Submitter {
             payment,
             keyPolicy,
             resendCheck,
-            timeoutNanos,
-            /* isResubmission= */ false,
-            reporter));
+            deadlineNanos, /* isResubmission= */ false, reporter), call);
   }
 
-  private CompletableFuture<Outcome> addSubmission(Submission submission) {
+  private CompletableFuture<Outcome> addSubmission(Submission submission, @Nullable OpenCall call) {
     // A callback can submit within a batch, whose file read precedes this submission.
     sentIds.invalidateLookupBatch();
-    int excessCount = reporter.addOutstanding(submission, settings.maxOutstandingTransfers());
+    if (call == null) {
+      reporter.addOutstanding(submission);
+    } else if (!call.tryHandOver(submission.getIds(), () -> reporter.addOutstanding(submission))) {
+      return call.getUnsentOutcome().copy();
+    }
+    int excessCount = reporter.countExcess(settings.maxOutstandingTransfers());
     if (excessCount > 0) {
-      // Its refusal may wait for the store until the deadline.
-      submission.startTimeout(scheduler.getMonotonicNanos());
+      
       sentIds.runLookupBatch(() -> refuseExcess(submission, excessCount));
       if (submission.isFinished()) {
         return submission.getFuture();
       }
     }
-    submission.setBaseline(sentIds.readBaseline(scheduler));
+    submission.setBaseline(call == null ? sentIds.readBaseline(scheduler) : call.getBaseline());
     inbox.add(submission);
     if (isClosed) {
       refuseInbox();

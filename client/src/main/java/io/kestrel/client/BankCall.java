@@ -1,0 +1,85 @@
+package io.kestrel.client;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import io.kestrel.client.internal.session.Failures;
+import org.jspecify.annotations.Nullable;
+import io.kestrel.client.internal.submission.OpenCall;
+
+/**
+ * One call of the application that reads before it submits. It begins once: all reads and
+ * submissions of {@link #getClient} share one deadline, and no refusal of its keys since its start
+ * is contradicted by it. Thread-safe.
+ */
+public final class BankCall implements AutoCloseable {
+  private final BankClient client;
+  private final OpenCall call;
+
+  BankCall(BankClient client, OpenCall call) {
+    this.client = client;
+    this.call = call;
+  }
+
+  /** Returns the client for the call's steps. */
+  public BankClient getClient() {
+    return client;
+  }
+
+  /**
+   * Runs {@code steps} on this thread, and closes the call when their future completes. If the
+   * deadline passes, or the home refuses writes, before they have submitted a key, their reads fail
+   * and they can submit nothing. The result is then {@code mapUnsent} of a refused or unknown
+   * outcome. Cancelling the future does not stop the steps.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public <T> CompletableFuture<T> runSteps(
+      Function<BankClient, CompletableFuture<T>> steps, Function<Outcome, T> mapUnsent) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    result.whenComplete((value, failure) -> close());
+    call.getUnsentOutcome().thenApply(mapUnsent).whenComplete((value, failure) -> completeResult(result, value, failure));
+    try {
+      steps
+          .apply(client)
+          .whenComplete(
+              (value, failure) -> {
+                if (failure == null || !endIfOverdue(failure)) {
+                  completeResult(result, value, failure);
+                }
+              });
+    } catch (RuntimeException exception) {
+      if (!endIfOverdue(exception)) {
+        close();
+        throw exception;
+      }
+    }
+    return result.copy();
+  }
+
+  /** Returns whether the call has ended unsent, which explains {@code failure}. */
+  private boolean endIfOverdue(Throwable failure) {
+    if (client.core.getScheduler().getMonotonicNanos() - call.getDeadlineNanos() >= 0) {
+      call.endAtDeadline(Failures.describeCause(failure));
+    }
+    return call.hasEndedUnsent();
+  }
+
+  private static <T> void completeResult(CompletableFuture<T> result, T value, @Nullable Throwable failure) {
+    if (failure == null) {
+      result.complete(value);
+    } else {
+      result.completeExceptionally(failure);
+    }
+  }
+
+  /** Ends the call with the outcome that a look-up of its key has proved. */
+  CompletableFuture<Outcome> reportRecorded(Outcome outcome) {
+    call.endUnsent(outcome);
+    return call.getUnsentOutcome();
+  }
+
+  /** Releases the keys that the call has not submitted. Its submissions go on. */
+  @Override
+  public void close() {
+    call.close();
+  }
+}

@@ -1,0 +1,152 @@
+package io.kestrel.client.internal.submission;
+
+import io.kestrel.protocol.transfer.KeyPolicy;
+import java.util.concurrent.CompletableFuture;
+import java.util.UUID;
+import io.kestrel.protocol.transfer.Transfer;
+import java.util.function.Consumer;
+import java.util.List;
+import java.util.HashSet;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.internal.legacy.ResendCheck;
+import java.util.Set;
+
+/**
+ * A call that reads or queues before it submits. From its start, its keys count as open, and its
+ * deadline and refusal baseline are fixed. Its submissions take all three over. Thread-safe.
+ */
+public final class OpenCall {
+  private final BankQueue bank;
+  private final List<UUID> keys;
+  private final long startNanos;
+  private final long deadlineNanos;
+  private final SentIdRecorder.Baseline baseline;
+  private final OutcomeReporter reporter;
+  private final Consumer<OpenCall> onClosed;
+  private final CompletableFuture<Outcome> unsentOutcome = new CompletableFuture<>();
+
+  // Guarded by this.
+  private final Set<UUID> heldKeys;
+  private boolean hasEndedUnsent;
+
+/** Whether another client is known to have submitted a key. */
+private volatile boolean isResubmission;
+
+  /** The caller has counted {@code keys}, which are distinct, as open. */
+  OpenCall(
+      BankQueue bank, List<UUID> keys, long startNanos, long deadlineNanos,
+      SentIdRecorder.Baseline baseline, OutcomeReporter reporter, Consumer<OpenCall> onClosed) {
+    this.bank = bank;
+    this.keys = keys;
+    this.heldKeys = new HashSet<>(keys);
+    this.startNanos = startNanos;
+    this.deadlineNanos = deadlineNanos;
+    this.baseline = baseline;
+    this.reporter = reporter;
+    this.onClosed = onClosed;
+  }
+
+  BankQueue getBank() {
+    return bank;
+  }
+
+  List<UUID> getKeys() {
+    return keys;
+  }
+
+  long getStartNanos() {
+    return startNanos;
+  }
+
+  public long getDeadlineNanos() {
+    return deadlineNanos;
+  }
+
+  SentIdRecorder.Baseline getBaseline() {
+    return baseline;
+  }
+
+  /** Completes only if the call ends before it has submitted any of its keys. */
+  public CompletableFuture<Outcome> getUnsentOutcome() {
+    return unsentOutcome;
+  }
+
+  public synchronized boolean hasEndedUnsent() {
+    return hasEndedUnsent;
+  }
+
+  synchronized boolean holdsAllKeys() {
+    return !keys.isEmpty() && heldKeys.size() == keys.size();
+  }
+
+  /**
+   * Runs {@code countKeys}, by which a step counts {@code stepKeys} as open, and then stops counting
+   * them itself. Does neither, and returns false, if the call has ended unsent.
+   */
+  synchronized boolean tryHandOver(List<UUID> stepKeys, Runnable countKeys) {
+    if (hasEndedUnsent) {
+      return false;
+    }
+    countKeys.run();
+    releaseKeys(stepKeys);
+    return true;
+  }
+
+  private synchronized void releaseKeys(List<UUID> releasedKeys) {
+    for (UUID key : releasedKeys) {
+      if (heldKeys.remove(key)) {
+        reporter.releaseKey(bank.getBankId(), key);
+      }
+    }
+  }
+
+  void markResubmission() { isResubmission = true; }
+
+/** Returns whether another submission may record one of the keys. */
+  boolean mayBeRecorded() {
+    return keys.stream().map(this::createPlaceholder).anyMatch(reporter::mayBeRecorded);
+  }
+
+  /**
+   * Ends the call with {@code outcome}, unless it has submitted a key. A refusal is subject to the
+   * rules of any other, and may become unknown.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public void endUnsent(Outcome outcome) {
+    List<Submission> placeholders;
+    synchronized (this) {
+      if (!holdsAllKeys()) {
+        return;
+      }
+      hasEndedUnsent = true;
+      placeholders = keys.stream().map(this::createPlaceholder).toList();
+      placeholders.forEach(reporter::addOutstanding);
+      releaseKeys(keys);
+    }
+    placeholders.forEach(placeholder -> placeholder.finish(outcome));
+    List<CompletableFuture<Outcome>> results = placeholders.stream().map(Submission::getFuture).toList();
+    CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+        .thenRun(
+            () ->
+                unsentOutcome.complete(
+                    results.stream().map(CompletableFuture::join).filter(Outcome.Unknown.class::isInstance).findFirst().orElse(outcome)));
+  }
+
+  public void endAtDeadline(String cause) {
+    endUnsent(Submission.createDeadlineRefusal(cause));
+  }
+
+  /** Returns a submission of {@code key} that is never queued. It only carries an outcome. */
+  private Submission createPlaceholder(UUID key) {
+    Transfer transfer = new Transfer(key, 0, 0, 0, "XXX", new byte[0]);
+    return new Submission(
+        bank, transfer, transfer, KeyPolicy.UETR_AND_TX_ID, new ResendCheck(null, /* isConfirmedNew= */ true), deadlineNanos,
+        isResubmission, reporter);
+  }
+
+  /** Releases the keys that the call has not submitted. */
+  public void close() {
+    releaseKeys(keys);
+    onClosed.accept(this);
+  }
+}

@@ -1,0 +1,15 @@
+# A call that read before it submitted was paid after a refusal, and after its deadline
+
+**Found by** independent, model-run tests of the SDK, the gateway and returns.
+
+**Symptom.** A retry was refused, and then an earlier call paid the ID. Queued returns ended after many timeouts, and were paid long after. A second return was held in an outage. A batch of 1,000 names took up to 57 s.
+
+**Cause.** Only `submit` counted a key as open, took the refusal baseline and started the deadline. Returns, commits, rejections, messages and payments with a name or `TxId` first read or queued, with a timeout for each step. A batch read the bank's identity once per name.
+
+**Fix.** Such a call begins as an `OpenCall`, which fixes all three, and hands them to its submission. While it reads or queues, an outage or its deadline ends it by the rules of any refusal. The deadline is checked again just before a request first leaves. A batch reads the identity once, and looks its keys up in pages. A return that its look-up answers is noted as another client's ID.
+
+An ISO 20022 message learns its keys during the call. It relies on the baseline alone, which a profile's state file provides.
+
+**Cost.** A call that never sent its transfer now ends as refused (503), where a read's timeout gave 504. In an outage, a retry of a return that only another state file has sent is refused, like that of a payment. A large message of follow-ups ends at the timeout, with the rest pending.
+
+**Test.** `CallLifecycleTest` runs every operation through an outage, a deadline, a concurrent retry, a cancelled future and a failing signer, and fails for an operation that it does not list. Across processes: `OpenSubmissionTest.doesNotSendAnIdThatAnotherProcessRefusedDuringItsCallsRead`.
