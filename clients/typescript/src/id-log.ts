@@ -3,13 +3,16 @@ import {
   appendFileSync,
   closeSync,
   constants,
+  existsSync,
   fstatSync,
   fsyncSync,
   mkdirSync,
   openSync,
+  readFileSync,
   readSync,
   realpathSync,
   statSync,
+  writeFileSync,
 } from "node:fs";
 import { open, type FileHandle } from "node:fs/promises";
 import { dirname, resolve } from "node:path";
@@ -24,6 +27,7 @@ const CLUSTER_DIGITS = 4;
 const EXPIRY_DIGITS = 12;
 const HEADER_PREFIX = "kestrel-sent-ids 2 ";
 const HEADER_PATTERN = new RegExp(`^${HEADER_PREFIX}([0-9a-f]{16})\n`);
+const EXTENT_PATTERN = /^([0-9a-f]{16}) ([0-9a-f]{16})\n$/;
 /** A header, or what an interrupted append leaves of a line. */
 const SHORT_LINE_PATTERN = new RegExp(`^[-0-9a-z ]{0,${LINE_DIGITS - 1}}$`);
 
@@ -107,6 +111,10 @@ export class IdLog {
   readonly path: string;
   /** Random, so that the index of a deleted log is not used for its replacement. */
   readonly logId: string;
+  /** Whether the log is shorter than the extent file records, or has replaced that file's log. */
+  readonly hasLostRecords: boolean;
+  /** Has the log ID and a durable size. It is a lower bound, so it needs no lock and no sync. */
+  readonly extentPath: string;
   private maxSize = 0;
   private isTruncated = false;
 
@@ -116,6 +124,15 @@ export class IdLog {
     const firstCreated = mkdirSync(directory, { recursive: true });
     this.logId = readOrWriteHeader(path);
     this.path = realpathSync(path);
+    this.extentPath = `${this.path}.extent`;
+    const extent = existsSync(this.extentPath) ? readFileSync(this.extentPath, "latin1") : "";
+    const [, logId, size] = EXTENT_PATTERN.exec(extent) ?? [];
+    this.hasLostRecords =
+      logId !== undefined && (logId !== this.logId || this.getSize() < parseInt(size!, 16));
+    if (this.hasLostRecords) {
+      // Later appends must not hide the loss.
+      this.writeExtent(Number.MAX_SAFE_INTEGER);
+    }
     syncDirectory(dirname(this.path));
     for (let child = directory; firstCreated && child.startsWith(firstCreated);) {
       child = dirname(child);
@@ -141,10 +158,13 @@ export class IdLog {
   async appendRecords(records: IdRecord[], { isDurable }: { isDurable: boolean }): Promise<void> {
     const lines = new Set(records.map(formatRecord));
     const start = this.getSize();
+    let durableSize = 0;
     await useFile(this.path, constants.O_WRONLY | constants.O_APPEND, async (file) => {
       await file.write(`\n${[...lines].map(appendChecksum).join("\n")}\n`);
       if (isDurable) {
+        const size = this.getSize();
         await file.datasync();
+        durableSize = size;
       }
     });
     // Node continues a short write, and another process may append in between.
@@ -152,6 +172,14 @@ export class IdLog {
     if (lines.size > 0) {
       throw new Error(`a short write lost recordCount=${lines.size}; check the free disk space`);
     }
+    if (durableSize > 0 && !this.hasLostRecords) {
+      this.writeExtent(durableSize);
+    }
+  }
+
+  private writeExtent(size: number): void {
+    const extent = `${this.logId} ${size.toString(16).padStart(16, "0")}\n`;
+    writeFileSync(this.extentPath, extent, { flag: existsSync(this.extentPath) ? "r+" : "w" });
   }
 
   syncFile(): Promise<void> {

@@ -180,6 +180,12 @@ export class SentIds {
 
   private async decideRefusals(ids: string[]): Promise<Set<string>> {
     const { log, index } = this;
+    if (log.hasLostRecords) {
+      throw new Error(
+        `stateFile="${log.path}" was removed or shortened, so any ID may have been sent; ` +
+          `remove it and "${log.extentPath}", and pass earlier IDs to resubmitTransfers`,
+      );
+    }
     const idsByKey = this.mapByKey(ids);
     const { marks, logSize } = await index.findMarks(new Set(idsByKey.keys()));
     const isRefusable = ([key, id]: [string, string]) =>

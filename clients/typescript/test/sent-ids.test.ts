@@ -130,11 +130,23 @@ for (const isRestored of [false, true]) {
     const backup = readFileSync(stateFile);
     await sendAndIndex(createIds("old", 6_000));
     writeFileSync(stateFile, isRestored ? backup : "");
+    rmSync(`${stateFile}.extent`);
     const ids = createIds("new", 6_000);
 
     await sendAndIndex(ids);
 
     assert.deepEqual(await listRefused(openSentIds(), ids), []);
+  });
+
+  test(`refuses nothing after the file alone was ${isRestored ? "restored" : "deleted"}`, async () => {
+    openSentIds();
+    const backup = readFileSync(stateFile);
+    await markSent(openSentIds(), ["a"]);
+    writeFileSync(stateFile, isRestored ? backup : "");
+
+    await markSent(openSentIds(), createIds("new", 10));
+
+    await assert.rejects(openSentIds().refuseIds(["a"]), /removed or shortened/);
   });
 }
 

@@ -1,10 +1,10 @@
 package io.kestrel.client;
 
+import io.kestrel.client.internal.session.Failures;
+import io.kestrel.client.internal.submission.OpenCall;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import io.kestrel.client.internal.session.Failures;
 import org.jspecify.annotations.Nullable;
-import io.kestrel.client.internal.submission.OpenCall;
 
 /**
  * One call of the application that reads before it submits. It begins once: all reads and
@@ -36,7 +36,9 @@ public final class BankCall implements AutoCloseable {
       Function<BankClient, CompletableFuture<T>> steps, Function<Outcome, T> mapUnsent) {
     CompletableFuture<T> result = new CompletableFuture<>();
     result.whenComplete((value, failure) -> close());
-    call.getUnsentOutcome().thenApply(mapUnsent).whenComplete((value, failure) -> completeResult(result, value, failure));
+    call.getUnsentOutcome()
+        .thenApply(mapUnsent)
+        .whenComplete((value, failure) -> completeResult(result, value, failure));
     try {
       steps
           .apply(client)
@@ -63,7 +65,8 @@ public final class BankCall implements AutoCloseable {
     return call.hasEndedUnsent();
   }
 
-  private static <T> void completeResult(CompletableFuture<T> result, T value, @Nullable Throwable failure) {
+  private static <T> void completeResult(
+      CompletableFuture<T> result, T value, @Nullable Throwable failure) {
     if (failure == null) {
       result.complete(value);
     } else {

@@ -1,10 +1,5 @@
 package io.kestrel.client;
 
-import java.util.Collection;
-import io.kestrel.client.internal.submission.OpenCall;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
-
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.internal.ConnectionCore;
@@ -20,6 +15,7 @@ import io.kestrel.client.internal.session.Principal;
 import io.kestrel.client.internal.session.Router;
 import io.kestrel.client.internal.settlement.ReturnSubmitter;
 import io.kestrel.client.internal.submission.BankQueue;
+import io.kestrel.client.internal.submission.OpenCall;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.Hash;
@@ -35,12 +31,15 @@ import io.kestrel.protocol.transfer.Transfer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Submits one bank's transfers, and reads its accounts. */
 public final class BankClient extends AccountReader {
@@ -56,7 +55,9 @@ public final class BankClient extends AccountReader {
       Duration timeout,
       BankQueue bank,
       KeyPolicy keyPolicy,
-      ResendCheck resendCheck, @Nullable OpenCall openCall) { super(core, timeout);
+      ResendCheck resendCheck,
+      @Nullable OpenCall openCall) {
+    super(core, timeout);
     this.bank = bank;
     this.keyPolicy = keyPolicy;
     this.resendCheck = resendCheck;
@@ -93,7 +94,12 @@ public final class BankClient extends AccountReader {
         new ResendIndex(
             requireNonNull(indexFile, "indexFile"), core.getSigning().networkId(), getBankId());
     return new BankClient(
-        core, timeout, bank, keyPolicy, new ResendCheck(index, resendCheck.isConfirmedNew()), openCall);
+        core,
+        timeout,
+        bank,
+        keyPolicy,
+        new ResendCheck(index, resendCheck.isConfirmedNew()),
+        openCall);
   }
 
   /**
@@ -103,14 +109,16 @@ public final class BankClient extends AccountReader {
    */
   public BankClient withConfirmedNew() {
     return new BankClient(
-        core, timeout, bank, keyPolicy, new ResendCheck(resendCheck.index(), true), openCall); }
+        core, timeout, bank, keyPolicy, new ResendCheck(resendCheck.index(), true), openCall);
+  }
 
   /**
-   * Begins a call that reads before it submits {@code keys}. Its deadline is this client's timeout from now.
-   * A key that is not yet known may be omitted if the connection has a state file.
+   * Begins a call that reads before it submits {@code keys}. Its deadline is this client's timeout
+   * from now. A key that is not yet known may be omitted if the connection has a state file.
    */
   public BankCall beginCall(Collection<UUID> keys) {
-    OpenCall call = core.getSubmittingCalls().beginCall(bank, keys, computeDeadlineNanos(), openCall);
+    OpenCall call =
+        core.getSubmittingCalls().beginCall(bank, keys, computeDeadlineNanos(), openCall);
     return new BankCall(new BankClient(core, timeout, bank, keyPolicy, resendCheck, call), call);
   }
 
@@ -122,7 +130,9 @@ public final class BankClient extends AccountReader {
 
   private long computeDeadlineNanos() {
     long deadlineNanos = core.getScheduler().getMonotonicNanos() + timeout.toNanos();
-    return openCall == null || deadlineNanos - openCall.getDeadlineNanos() < 0 ? deadlineNanos : openCall.getDeadlineNanos();
+    return openCall == null || deadlineNanos - openCall.getDeadlineNanos() < 0
+        ? deadlineNanos
+        : openCall.getDeadlineNanos();
   }
 
   /**
@@ -152,8 +162,9 @@ public final class BankClient extends AccountReader {
             transfer,
             keyPolicy,
             resendCheck,
-            timeoutNanos,
-            requireNonNull(sendCondition, "sendCondition"));
+            computeDeadlineNanos(),
+            requireNonNull(sendCondition, "sendCondition"),
+            openCall);
   }
 
   /**
@@ -187,7 +198,8 @@ public final class BankClient extends AccountReader {
    */
   public CompletableFuture<Outcome> cancelTransfer(Transfer transfer) {
     requireUnreservedKeys(transfer);
-    return core.getSubmitter().cancel(bank, transfer, keyPolicy, resendCheck, computeDeadlineNanos(), openCall);
+    return core.getSubmitter()
+        .cancel(bank, transfer, keyPolicy, resendCheck, computeDeadlineNanos(), openCall);
   }
 
   /** Reads the bank's migration and key policy. */
@@ -213,8 +225,10 @@ public final class BankClient extends AccountReader {
    */
   public CompletableFuture<Verified<BankIdentity>> migrateBank(KeyPolicy keyPolicy) {
     requireNonNull(keyPolicy, "keyPolicy");
-    if (openCall != null) { return migrateIfNeeded(keyPolicy); }
-try (BankCall call = beginCall(List.of())) {
+    if (openCall != null) {
+      return migrateIfNeeded(keyPolicy);
+    }
+    try (BankCall call = beginCall(List.of())) {
       return call.getClient().migrateIfNeeded(keyPolicy);
     }
   }
@@ -268,7 +282,14 @@ try (BankCall call = beginCall(List.of())) {
   private CompletableFuture<Outcome> submitTransfer(Transfer transfer, boolean isResubmission) {
     requireSubmittable(requireNonNull(transfer, "transfer"));
     return core.getSubmitter()
-        .submit(bank, transfer, keyPolicy, resendCheck, computeDeadlineNanos(), isResubmission, openCall);
+        .submit(
+            bank,
+            transfer,
+            keyPolicy,
+            resendCheck,
+            computeDeadlineNanos(),
+            isResubmission,
+            openCall);
   }
 
   private static void requireUnreservedKeys(Transfer transfer) {
@@ -431,7 +452,9 @@ try (BankCall call = beginCall(List.of())) {
 
   /**
    * Pays back {@code amount} of the settled transfer to this bank at {@code originalPosition}. It
-   * reads the earlier returns first. The future fails, and this call sent nothing, if the position has no such transfer or cannot be read. An outage or the deadline gives an outcome, as in {@link #submit}.
+   * reads the earlier returns first. The future fails, and this call sent nothing, if the position
+   * has no such transfer or cannot be read. An outage or the deadline gives an outcome, as in
+   * {@link #submit}.
    *
    * @param id a new ID of this bank, to be reused in retries
    */
@@ -452,7 +475,10 @@ try (BankCall call = beginCall(List.of())) {
     return call.runSteps(
         client ->
             checkPosition(originalPosition, recoveryCount)
-                .thenCompose(ignored -> core.getReturnSubmitter().submitReturn(client, order, call::reportRecorded)),
+                .thenCompose(
+                    ignored ->
+                        core.getReturnSubmitter()
+                            .submitReturn(client, order, call::reportRecorded)),
         outcome -> outcome);
   }
 
@@ -477,9 +503,13 @@ try (BankCall call = beginCall(List.of())) {
     bank.setPrincipal(core.addBankPrincipal(bank.getBankId(), keyId, signer));
   }
 
-  @Override @Nullable OpenCall getOpenCall() { return openCall; }
+  @Override
+  @Nullable OpenCall getOpenCall() {
+    return openCall;
+  }
 
-@Override boolean mayHaveHistory() {
+  @Override
+  boolean mayHaveHistory() {
     return bank.mayHaveHistory();
   }
 

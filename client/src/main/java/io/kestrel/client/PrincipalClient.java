@@ -1,14 +1,12 @@
 package io.kestrel.client;
 
-import io.kestrel.client.internal.session.Failures;
-import io.kestrel.protocol.api.ErrorCode;
-import org.jspecify.annotations.Nullable;
-import io.kestrel.client.internal.submission.OpenCall;
-
 import io.kestrel.client.internal.ConnectionCore;
 import io.kestrel.client.internal.read.StatementPoll;
 import io.kestrel.client.internal.session.CallContext;
+import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.internal.session.Principal;
+import io.kestrel.client.internal.submission.OpenCall;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.merkle.TreeHead;
@@ -21,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls that every kind of principal may make. Clients are thread-safe and hold no resources.
@@ -42,7 +41,10 @@ public abstract sealed class PrincipalClient permits AccountReader, OperatorClie
     return null;
   }
 
-  /** Returns the timeout of this client's next call. Within a {@link BankCall}, it is at most the time that remains. */
+  /**
+   * Returns the timeout of this client's next call. Within a {@link BankCall}, it is at most the
+   * time that remains.
+   */
   public final Duration getTimeout() {
     OpenCall call = getOpenCall();
     if (call == null) {
@@ -115,23 +117,27 @@ public abstract sealed class PrincipalClient permits AccountReader, OperatorClie
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
-final <T> CompletableFuture<T> runCall(Function<CallContext, CompletableFuture<T>> body) {
+  final <T> CompletableFuture<T> runCall(Function<CallContext, CompletableFuture<T>> body) {
     // An answer that still waits for the topology at the deadline is returned without it.
     AtomicReference<Optional<T>> answer = new AtomicReference<>(Optional.empty());
-    CompletableFuture<T> result = core.runCall( new CallContext(this::getPrincipal), getTimeout(),
-        callContext ->
-            body.apply(callContext)
-                .thenCompose(
-                    value -> {
-                      answer.set(Optional.of(value));
-                      return core.getTopologyWait()
-                          .awaitSavedTopology(callContext)
-                          .thenApply(ignored -> value);
-                    }),
-        answer::get);
+    CompletableFuture<T> result =
+        core.runCall(
+            new CallContext(this::getPrincipal),
+            getTimeout(),
+            callContext ->
+                body.apply(callContext)
+                    .thenCompose(
+                        value -> {
+                          answer.set(Optional.of(value));
+                          return core.getTopologyWait()
+                              .awaitSavedTopology(callContext)
+                              .thenApply(ignored -> value);
+                        }),
+            answer::get);
     OpenCall call = getOpenCall();
     if (call != null) {
-      call.getUnsentOutcome().thenAccept(outcome -> result.completeExceptionally(createEndFailure(outcome)));
+      call.getUnsentOutcome()
+          .thenAccept(outcome -> result.completeExceptionally(createEndFailure(outcome)));
     }
     return result;
   }

@@ -117,7 +117,13 @@ public final class RegionConnection implements AutoCloseable {
     if (!core.mayHaveHistory()) {
       bank.markStartedMigrated();
     }
-    return new BankClient(core, timeout, bank, KeyPolicy.UETR_AND_TX_ID, ResendCheck.WITHOUT_INDEX, /* openCall= */ null);
+    return new BankClient(
+        core,
+        timeout,
+        bank,
+        KeyPolicy.UETR_AND_TX_ID,
+        ResendCheck.WITHOUT_INDEX,
+        /* openCall= */ null);
   }
 
   public AuditorClient openAuditor(Signer signer) {

@@ -132,15 +132,21 @@ class OpenSubmissionTest extends ScriptedTestBase {
     BankClient bank = openBank(openSharingConnection(), BANK_ID);
     BankClient other = openBank(openSharingConnection(), BANK_ID);
     CompletableFuture<Outcome> first =
-        bank.submitAfterReads(List.of(transfer.id()), client -> client.getLedgerHead().thenCompose(head -> client.submit(transfer)));
+        bank.submitAfterReads(
+            List.of(transfer.id()),
+            client -> client.getLedgerHead().thenCompose(head -> client.submit(transfer)));
 
-    assertRefused(other.withTimeout(Duration.ofSeconds(1)).submit(transfer), ErrorCode.DEADLINE_EXCEEDED, TIMEOUT);
+    assertRefused(
+        other.withTimeout(Duration.ofSeconds(1)).submit(transfer),
+        ErrorCode.DEADLINE_EXCEEDED,
+        TIMEOUT);
 
     assertUnknown(first);
     assertThat(isRecorded(transfer)).isFalse();
   }
 
-  @Test void doesNotSendAnIdWhoseWaitNoOtherProcessCouldSee() throws IOException {
+  @Test
+  void doesNotSendAnIdWhoseWaitNoOtherProcessCouldSee() throws IOException {
     network = createNetwork(4);
     delaySessions(TIMEOUT);
     BankClient bank = openBank(openSharingConnection(), BANK_ID);

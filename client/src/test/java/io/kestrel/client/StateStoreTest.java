@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.scripted.ScriptedReplica;
 import io.kestrel.client.state.ClientState;
-import io.kestrel.client.state.ClientStateStore;
 import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.api.ErrorCode;
-import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,7 +16,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,24 +133,5 @@ class StateStoreTest extends ScriptedTestBase {
         isCustomStore
             ? createBuilder().stateStore(store)
             : createBuilder().stateFile(directory.resolve("client.state")));
-  }
-
-  /** Implements only the abstract methods. */
-  private static final class CustomStore implements ClientStateStore {
-    private byte @Nullable [] bytes;
-    boolean isFailing;
-
-    @Override
-    public @Nullable ClientState load() {
-      return bytes == null ? null : ByteReader.decode(bytes, ClientState::decode);
-    }
-
-    @Override
-    public void save(ClientState state) throws IOException {
-      if (isFailing) {
-        throw new IOException("the database is down");
-      }
-      bytes = state.toBytes();
-    }
   }
 }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,6 +52,23 @@ class SuccessorRefusalTest extends ScriptedTestBase {
     scheduler.advance(TIMEOUT);
 
     assertUnknown(unaware.submit(transfer));
+  }
+
+  @Test
+  void customStoreRemembersTheHomesAcrossARestart() {
+    CustomStore store = new CustomStore();
+    createMigratedNetwork(4, 4);
+    saveAtUnverifiedSuccessor(builder -> builder.stateStore(store));
+    // The same network on the other side of a partition, where the first home has returned.
+    createMigratedNetwork(4, 4);
+    network.recordTransfer(BANK_ID, createTransfer(1));
+    network.recordTransfer(BANK_ID, createTransfer(1));
+    getHome().advanceChainTime(Duration.ofMinutes(10));
+    dropSubmits(0);
+
+    BankClient restarted = openBank(createBuilder().stateStore(store));
+
+    assertUnknown(restarted.withTimeout(TIMEOUT).submit(transfer));
   }
 
   @Test
@@ -111,6 +129,10 @@ class SuccessorRefusalTest extends ScriptedTestBase {
   }
 
   private void saveAtUnverifiedSuccessor(Path path) {
+    saveAtUnverifiedSuccessor(builder -> builder.stateFile(path));
+  }
+
+  private void saveAtUnverifiedSuccessor(UnaryOperator<RegionConnection.Builder> addStore) {
     getHome().getVoters().forEach(ScriptedReplica::crash);
     network.retireCluster(0, 1);
     for (ScriptedReplica voter : network.getCluster(1).getVoters()) {
@@ -123,7 +145,7 @@ class SuccessorRefusalTest extends ScriptedTestBase {
         .forEach(voter -> voter.delaySessions(Duration.ofMillis(200)));
     try (RegionConnection connection =
         openConnection(
-            RegionConnection.builder(network.getGenesis(), "region-1").stateFile(path))) {
+            addStore.apply(RegionConnection.builder(network.getGenesis(), "region-1")))) {
       assertSaved(openBank(connection, BANK_ID).submit(transfer), TIMEOUT);
     }
     network.getCluster(1).getVoters().forEach(ScriptedReplica::crash);

@@ -1,10 +1,6 @@
 package io.kestrel.command;
 
 import static java.util.Objects.requireNonNull;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.HashSet;
-import java.util.Set;
 
 import io.kestrel.client.BankClient;
 import io.kestrel.client.BankIdentity;
@@ -13,8 +9,12 @@ import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.support.InputException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a bank's key policy to users' identifiers, and cancels payments by them. Thread-safe. */
@@ -37,14 +37,15 @@ public final class PaymentKeySelector {
   }
 
   /**
-   * Begins a call, reads what the keys of {@code identifier} depend on, and passes {@code submit} the
-   * client that applies the bank's key policy.
+   * Begins a call, reads what the keys of {@code identifier} depend on, and passes {@code submit}
+   * the client that applies the bank's key policy.
    *
    * @throws InputException if the keys may miss an earlier submission of the payment
    */
   public CompletableFuture<Outcome> submitPayment(
       PaymentIdentifier identifier, Function<BankClient, CompletableFuture<Outcome>> submit) {
-    return submitPayments(List.of(identifier), clients -> submit.apply(clients.getFirst()), outcome -> outcome);
+    return submitPayments(
+        List.of(identifier), clients -> submit.apply(clients.getFirst()), outcome -> outcome);
   }
 
   /**
@@ -57,8 +58,10 @@ public final class PaymentKeySelector {
       List<PaymentIdentifier> identifiers,
       Function<List<BankClient>, CompletableFuture<T>> submit,
       Function<Outcome, T> mapUnsent) {
-    List<UUID> keys = identifiers.stream().flatMap(identifier -> identifier.keys().toList().stream()).toList();
-    return bank.beginCall(keys).runSteps(client -> submit.apply(selectClients(client, identifiers)), mapUnsent);
+    List<UUID> keys =
+        identifiers.stream().flatMap(identifier -> identifier.keys().toList().stream()).toList();
+    return bank.beginCall(keys)
+        .runSteps(client -> submit.apply(selectClients(client, identifiers)), mapUnsent);
   }
 
   /**
@@ -72,19 +75,26 @@ public final class PaymentKeySelector {
 
   private List<BankClient> selectClients(BankClient client, List<PaymentIdentifier> identifiers) {
     List<PaymentIdentifier> dependents =
-        identifiers.stream().filter(identifier -> identifier.hasTransactionId() || !identifier.hasUuid()).toList();
+        identifiers.stream()
+            .filter(identifier -> identifier.hasTransactionId() || !identifier.hasUuid())
+            .toList();
     boolean isUetrOnly =
-        !dependents.isEmpty() && readCoveringIdentity(client, dependents).keyPolicy() == KeyPolicy.UETR_ONLY;
+        !dependents.isEmpty()
+            && readCoveringIdentity(client, dependents).keyPolicy() == KeyPolicy.UETR_ONLY;
     return identifiers.stream()
         .map(
             identifier -> {
-              BankClient selected = identifier.isConfirmedNew() ? client.withConfirmedNew() : client;
-              return isUetrOnly && identifier.hasTransactionId() ? selected.withKeyPolicy(KeyPolicy.UETR_ONLY) : selected;
+              BankClient selected =
+                  identifier.isConfirmedNew() ? client.withConfirmedNew() : client;
+              return isUetrOnly && identifier.hasTransactionId()
+                  ? selected.withKeyPolicy(KeyPolicy.UETR_ONLY)
+                  : selected;
             })
         .toList();
   }
 
-  private BankIdentity readCoveringIdentity(BankClient client, List<PaymentIdentifier> identifiers) {
+  private BankIdentity readCoveringIdentity(
+      BankClient client, List<PaymentIdentifier> identifiers) {
     BankIdentity identity = finalIdentity;
     if (identity == null) {
       identity = awaiter.awaitCall(client.getIdentity()).value();
@@ -104,14 +114,21 @@ public final class PaymentKeySelector {
     return identity;
   }
 
-  private void requireCoverage(BankClient client, BankIdentity identity, List<PaymentIdentifier> identifiers) {
+  private void requireCoverage(
+      BankClient client, BankIdentity identity, List<PaymentIdentifier> identifiers) {
     List<PaymentIdentifier> uncovered =
-        identifiers.stream().filter(identifier -> identifier.findCoverageGap(identity) != null).toList();
+        identifiers.stream()
+            .filter(identifier -> identifier.findCoverageGap(identity) != null)
+            .toList();
     List<UUID> keys =
-        uncovered.stream().flatMap(identifier -> listClosingKeys(identifier, identity).stream()).distinct().toList();
+        uncovered.stream()
+            .flatMap(identifier -> listClosingKeys(identifier, identity).stream())
+            .distinct()
+            .toList();
     Set<UUID> recordedKeys = new HashSet<>();
     for (int start = 0; start < keys.size(); start += BankClient.MAX_LOOKUP_COUNT) {
-      List<UUID> page = keys.subList(start, Math.min(keys.size(), start + BankClient.MAX_LOOKUP_COUNT));
+      List<UUID> page =
+          keys.subList(start, Math.min(keys.size(), start + BankClient.MAX_LOOKUP_COUNT));
       recordedKeys.addAll(awaiter.awaitCall(client.findOutcomes(page)).value().keySet());
     }
     for (PaymentIdentifier identifier : uncovered) {
@@ -121,7 +138,9 @@ public final class PaymentKeySelector {
     }
   }
 
-  /** A recorded key closes a gap. The TxId's, which is the last, does not if the bank reuses TxIds. */
+  /**
+   * A recorded key closes a gap. The TxId's, which is the last, does not if the bank reuses TxIds.
+   */
   private static List<UUID> listClosingKeys(PaymentIdentifier identifier, BankIdentity identity) {
     List<UUID> keys = identifier.possibleKeys();
     return identity.keyPolicy() == KeyPolicy.UETR_ONLY ? keys.subList(0, keys.size() - 1) : keys;

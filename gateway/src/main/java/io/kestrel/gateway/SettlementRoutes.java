@@ -1,14 +1,11 @@
 package io.kestrel.gateway;
 
-import java.util.concurrent.CompletableFuture;
-import io.kestrel.client.Outcome;
-import java.util.function.Function;
-
 import static io.kestrel.gateway.HttpError.awaitAnswer;
 import static java.net.HttpURLConnection.HTTP_OK;
 
 import io.kestrel.client.BankClient;
 import io.kestrel.client.GroupProposal;
+import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.command.Amounts;
 import io.kestrel.command.FieldParser;
@@ -26,6 +23,8 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -80,9 +79,7 @@ record SettlementRoutes(
     TransferParser.Payment payment = bodyReader.parseBody(call, SettlementRoutes::parseReservation);
     Transfer reservation = payment.transfer();
     return submissions.awaitOutcome(
-        reservation.id(),
-        submissions.submitPayment(payment),
-        ResultCode.RESERVED);
+        reservation.id(), submissions.submitPayment(payment), ResultCode.RESERVED);
   }
 
   private static TransferParser.Payment parseReservation(byte[] body) {
@@ -102,20 +99,25 @@ record SettlementRoutes(
         ResultCode.OK,
         client -> {
           TransferReceipt reservation = readReservationEntry(client, call);
-          return client.commitReservation(reply.id(), reservation, reply.parseAmount(reservation.getTransfer()));
+          return client.commitReservation(
+              reply.id(), reservation, reply.parseAmount(reservation.getTransfer()));
         });
   }
 
   private Response rejectReservation(HttpCall call) throws IOException, InterruptedException {
     UUID id = readReply(call, List.of("transfer_id")).id();
-    return submitAfterReads(id, ResultCode.REJECTED, client -> client.rejectReservation(id, readReservationEntry(client, call)));
+    return submitAfterReads(
+        id,
+        ResultCode.REJECTED,
+        client -> client.rejectReservation(id, readReservationEntry(client, call)));
   }
 
   private static TransferReceipt readReservationEntry(BankClient client, HttpCall call) {
     return awaitAnswer(client.getReservation(call.getNumber("position"), call.getRecoveryCount()));
   }
 
-  private Response submitAfterReads(UUID id, ResultCode expectedResult, Function<BankClient, CompletableFuture<Outcome>> steps) {
+  private Response submitAfterReads(
+      UUID id, ResultCode expectedResult, Function<BankClient, CompletableFuture<Outcome>> steps) {
     return submissions.awaitOutcome(id, bank.submitAfterReads(List.of(id), steps), expectedResult);
   }
 
@@ -133,8 +135,10 @@ record SettlementRoutes(
         reply.id(),
         ResultCode.OK,
         client -> {
-          Transfer original = awaitAnswer(client.getSettledTransfer(position, recoveryCount)).getTransfer();
-          return client.returnTransfer(reply.id(), position, reply.parseAmount(original), reply.reference(), recoveryCount);
+          Transfer original =
+              awaitAnswer(client.getSettledTransfer(position, recoveryCount)).getTransfer();
+          return client.returnTransfer(
+              reply.id(), position, reply.parseAmount(original), reply.reference(), recoveryCount);
         });
   }
 

@@ -1,7 +1,5 @@
 package io.kestrel.gateway;
 
-import java.util.ArrayList;
-
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
 import static java.net.HttpURLConnection.HTTP_GATEWAY_TIMEOUT;
@@ -17,12 +15,11 @@ import io.kestrel.command.PaymentKeySelector;
 import io.kestrel.command.view.OutcomeView;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /** The calls that submit and cancel transfers. Thread-safe. */
 final class SubmissionRoutes {
@@ -89,7 +86,8 @@ final class SubmissionRoutes {
   }
 
   CompletableFuture<Outcome> submitPayment(TransferParser.Payment payment) {
-    return keySelector.submitPayment(payment.identifier(), client -> client.submit(payment.transfer()));
+    return keySelector.submitPayment(
+        payment.identifier(), client -> client.submit(payment.transfer()));
   }
 
   ConcurrencyLimit.Reservation reserveTransfers(int transferCount) {
@@ -132,7 +130,8 @@ final class SubmissionRoutes {
             .submitPayments(
                 payments.stream().map(TransferParser.Payment::identifier).toList(),
                 clients -> startTransfers(clients, payments),
-                outcome -> payments.stream().map(payment -> createAnswer(payment, outcome)).toList())
+                outcome ->
+                    payments.stream().map(payment -> createAnswer(payment, outcome)).toList())
             .join();
       } finally {
         metrics.finishSubmission(transferCount, System.nanoTime() - startNanos);
@@ -140,11 +139,16 @@ final class SubmissionRoutes {
     }
   }
 
-  private CompletableFuture<List<Answer>> startTransfers(List<BankClient> clients, List<TransferParser.Payment> payments) {
+  private CompletableFuture<List<Answer>> startTransfers(
+      List<BankClient> clients, List<TransferParser.Payment> payments) {
     List<CompletableFuture<Answer>> answers = new ArrayList<>();
     for (int index = 0; index < payments.size(); index++) {
       TransferParser.Payment payment = payments.get(index);
-      answers.add(clients.get(index).submit(payment.transfer()).thenApply(outcome -> createAnswer(payment, outcome)));
+      answers.add(
+          clients
+              .get(index)
+              .submit(payment.transfer())
+              .thenApply(outcome -> createAnswer(payment, outcome)));
     }
     return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> answers.stream().map(CompletableFuture::join).toList());

@@ -1,8 +1,6 @@
 package io.kestrel.paymentfiles;
 
-
 import io.kestrel.client.BankCall;
-
 import io.kestrel.client.BankClient;
 import io.kestrel.client.BankIdentity;
 import io.kestrel.client.Directory;
@@ -121,12 +119,13 @@ public final class MessageService implements AutoCloseable {
       return rejectMessage(message, message.errors);
     }
     try (BankCall call = bank.beginCall(List.of())) {
-LedgerClient ledger = new CachedClient(call.getClient(), outcomeListener);
+      LedgerClient ledger = new CachedClient(call.getClient(), outcomeListener);
       if (header.ordersPayments(message.options)) {
         return submitPayments(ledger, message, header);
       }
       Writer report = new StringBuilderWriter();
-      FollowUpRun run = new FollowUpRun(call.getClient(), ledger, message.spool, header, outcomeListener);
+      FollowUpRun run =
+          new FollowUpRun(call.getClient(), ledger, message.spool, header, outcomeListener);
       Set<State> states = run.writeReport(report, status -> status).keySet();
       return new Answer(report.toString(), states, run.getReadErrorCodes());
     } catch (InputException exception) {
@@ -172,7 +171,8 @@ LedgerClient ledger = new CachedClient(call.getClient(), outcomeListener);
     private final Consumer<Outcome> outcomeListener;
     private BankStateCache.@Nullable Snapshot snapshot;
 
-    CachedClient(BankClient callClient, Consumer<Outcome> outcomeListener) { super(callClient);
+    CachedClient(BankClient callClient, Consumer<Outcome> outcomeListener) {
+      super(callClient);
       this.outcomeListener = outcomeListener;
     }
 

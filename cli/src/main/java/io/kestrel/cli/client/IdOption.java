@@ -1,14 +1,13 @@
 package io.kestrel.cli.client;
 
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import io.kestrel.client.Outcome;
-import java.util.function.Function;
 import io.kestrel.client.BankClient;
-
+import io.kestrel.client.Outcome;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.PaymentIdentifier;
+import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -23,8 +22,8 @@ final class IdOption {
   UUID getOrCreateId(OutputOptions output) {
     if (id == null) {
       UUID key = UUID.randomUUID();
-id = key.toString();
-announceId(output, key);
+      id = key.toString();
+      announceId(output, key);
     }
     return PaymentIdentifier.parseFields(id, null, null).keys().id();
   }
@@ -34,7 +33,9 @@ announceId(output, key);
    * announced only once the reads have succeeded.
    */
   SubmissionCommand.Submission submitAfterReads(
-      BankClient bank, OutputOptions output, Function<BankClient, Function<UUID, CompletableFuture<Outcome>>> read) {
+      BankClient bank,
+      OutputOptions output,
+      Function<BankClient, Function<UUID, CompletableFuture<Outcome>>> read) {
     UUID key = id == null ? UUID.randomUUID() : getOrCreateId(output);
     return new SubmissionCommand.Submission(
         key,

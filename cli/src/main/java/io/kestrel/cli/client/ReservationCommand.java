@@ -1,8 +1,5 @@
 package io.kestrel.cli.client;
 
-
-
-import io.kestrel.client.BankClient;
 import io.kestrel.client.ReservationStatus;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
@@ -19,7 +16,6 @@ import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -94,8 +90,13 @@ public final class ReservationCommand {
       Transfer payment =
           identifier.createTransfer(
               payerAccount, payeeAccount, minorUnits, currency, referenceBytes);
-      if (idOptions.isEmpty()) { output.printProgress("Submitting with --id " + payment.id()); }
-return new Submission(payment.id(), new PaymentKeySelector(connection.getBank(), connection::await).submitPayment(identifier, bank -> bank.createReservation(payment, deadlineTime)));
+      if (idOptions.isEmpty()) {
+        output.printProgress("Submitting with --id " + payment.id());
+      }
+      return new Submission(
+          payment.id(),
+          new PaymentKeySelector(connection.getBank(), connection::await)
+              .submitPayment(identifier, bank -> bank.createReservation(payment, deadlineTime)));
     }
   }
 
@@ -128,9 +129,17 @@ return new Submission(payment.id(), new PaymentKeySelector(connection.getBank(),
 
     @Override
     Submission startSubmission(ProfileConnection connection) {
-      return id.submitAfterReads(connection.getBank(), output, bank -> {
-TransferReceipt reservation = connection.await(bank.getReservation(position, recoveries.getCount())); Transfer reserved = reservation.getTransfer(); long minorUnits = amount == null ? reserved.amount() : Amounts.parse(amount, reserved.currency());
-return commitId -> bank.commitReservation(commitId, reservation, minorUnits); });
+      return id.submitAfterReads(
+          connection.getBank(),
+          output,
+          bank -> {
+            TransferReceipt reservation =
+                connection.await(bank.getReservation(position, recoveries.getCount()));
+            Transfer reserved = reservation.getTransfer();
+            long minorUnits =
+                amount == null ? reserved.amount() : Amounts.parse(amount, reserved.currency());
+            return commitId -> bank.commitReservation(commitId, reservation, minorUnits);
+          });
     }
   }
 
@@ -154,9 +163,14 @@ return commitId -> bank.commitReservation(commitId, reservation, minorUnits); })
 
     @Override
     Submission startSubmission(ProfileConnection connection) {
-      return id.submitAfterReads(connection.getBank(), output, bank -> {
-TransferReceipt reservation = connection.await(bank.getReservation(position, recoveries.getCount()));
-return rejectionId -> bank.rejectReservation(rejectionId, reservation); });
+      return id.submitAfterReads(
+          connection.getBank(),
+          output,
+          bank -> {
+            TransferReceipt reservation =
+                connection.await(bank.getReservation(position, recoveries.getCount()));
+            return rejectionId -> bank.rejectReservation(rejectionId, reservation);
+          });
     }
   }
 

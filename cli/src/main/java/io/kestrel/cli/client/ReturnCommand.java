@@ -1,8 +1,5 @@
 package io.kestrel.cli.client;
 
-
-
-import io.kestrel.client.BankClient;
 import io.kestrel.client.ReturnStatus;
 import io.kestrel.client.Verified;
 import io.kestrel.command.Amounts;
@@ -15,7 +12,6 @@ import io.kestrel.command.view.ReturnsView;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -67,13 +63,20 @@ public final class ReturnCommand {
     @Override
     Submission startSubmission(ProfileConnection connection) {
       byte[] referenceBytes = PaymentIdOptions.encodeText("--reference", reference);
-      return id.submitAfterReads(connection.getBank(), output, bank -> {
-      Transfer original =
-          connection.await(bank.getSettledTransfer(position, recoveries.getCount())).getTransfer();
-      long minorUnits =
-          amount == null ? original.amount() : Amounts.parse(amount, original.currency());
-      return returnId -> bank.returnTransfer(returnId, position, minorUnits, referenceBytes, recoveries.getCount());
-      });
+      return id.submitAfterReads(
+          connection.getBank(),
+          output,
+          bank -> {
+            Transfer original =
+                connection
+                    .await(bank.getSettledTransfer(position, recoveries.getCount()))
+                    .getTransfer();
+            long minorUnits =
+                amount == null ? original.amount() : Amounts.parse(amount, original.currency());
+            return returnId ->
+                bank.returnTransfer(
+                    returnId, position, minorUnits, referenceBytes, recoveries.getCount());
+          });
     }
   }
 

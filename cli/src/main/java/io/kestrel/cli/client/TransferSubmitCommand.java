@@ -1,6 +1,5 @@
 package io.kestrel.cli.client;
 
-import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.command.Amounts;

@@ -1,8 +1,5 @@
 package io.kestrel.client.internal;
 
-import io.kestrel.client.internal.submission.OpenCalls;
-
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -26,6 +23,7 @@ import io.kestrel.client.internal.session.SessionEnvironment;
 import io.kestrel.client.internal.settlement.ReturnSubmitter;
 import io.kestrel.client.internal.submission.AbsenceBasis;
 import io.kestrel.client.internal.submission.HistoryCheck;
+import io.kestrel.client.internal.submission.OpenCalls;
 import io.kestrel.client.internal.submission.OutcomeReporter;
 import io.kestrel.client.internal.submission.PaymentFollower;
 import io.kestrel.client.internal.submission.RefusalCheck;
@@ -85,7 +83,7 @@ public final class ConnectionCore {
   private final Router router;
   private final SentIdRecorder sentIdRecorder;
   private final Submitter submitter;
-private final OpenCalls submittingCalls;
+  private final OpenCalls submittingCalls;
   private final LedgerReads reads;
   private final TransferReads transferReads;
   private final ProofExporter exporter;
@@ -148,10 +146,11 @@ private final OpenCalls submittingCalls;
     AbsenceBasis absenceBasis = new AbsenceBasis(scheduler, router, reads);
     PaymentFollower follower = new PaymentFollower(scheduler, router, trustedState, absenceBasis);
     RefusalCheck refusals =
-        new RefusalCheck(scheduler, router, trustedState, reporter, sentIdRecorder, follower, absenceBasis);
+        new RefusalCheck(
+            scheduler, router, trustedState, reporter, sentIdRecorder, follower, absenceBasis);
     returnSubmitter = new ReturnSubmitter(this::execute);
-submittingCalls = new OpenCalls(scheduler, router, trustedState, reporter, sentIdRecorder);
-RequestResolver resolver =
+    submittingCalls = new OpenCalls(scheduler, router, trustedState, reporter, sentIdRecorder);
+    RequestResolver resolver =
         new RequestResolver(scheduler, trustedState, sentIdRecorder, refusals, follower);
     RequestTracker tracker =
         new RequestTracker(
@@ -189,7 +188,7 @@ RequestResolver resolver =
           router.start();
           scheduler.schedulePeriodically(Router.TICK_NANOS, submitter::onTick);
           scheduler.schedulePeriodically(Router.TICK_NANOS, reads::onTick);
-scheduler.schedulePeriodically(Router.TICK_NANOS, submittingCalls::onTick);
+          scheduler.schedulePeriodically(Router.TICK_NANOS, submittingCalls::onTick);
         });
   }
 
@@ -222,9 +221,11 @@ scheduler.schedulePeriodically(Router.TICK_NANOS, submittingCalls::onTick);
     return submitter;
   }
 
-  public OpenCalls getSubmittingCalls() { return submittingCalls; }
+  public OpenCalls getSubmittingCalls() {
+    return submittingCalls;
+  }
 
-public SigningContext getSigning() {
+  public SigningContext getSigning() {
     return environment.signing();
   }
 
@@ -426,7 +427,7 @@ public SigningContext getSigning() {
         () -> {
           scheduler.stop();
           submittingCalls.close();
-submitter.close();
+          submitter.close();
           calls.forEach(call -> call.completeExceptionally(new KestrelException(Failures.CLOSED)));
           router.close();
           trustedState.close();

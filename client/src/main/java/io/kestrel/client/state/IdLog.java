@@ -23,13 +23,14 @@ import org.jspecify.annotations.Nullable;
  * An {@link IdMap} that processes share: a file of 16-byte records, each a key and a value, to
  * which they append without a lock. A full file replaces the one with the suffix {@code .old},
  * whose records move to an {@link IdArchive} first. A look-up reads only what is new in the files.
- * {@link IdLogFormat} detects their damage.
+ * {@link IdLogFormat} detects their damage, and an {@link ExtentFile} their loss.
  */
 final class IdLog implements IdMap {
   private record FileVersion(long modifiedMillis, long length) {}
 
-  /** The versions of both files, read after append number {@code appendCount}. */
-  private record FileVersions(long appendCount, FileVersion current, FileVersion old) {}
+  /** The versions of the files, read after append number {@code appendCount}. */
+  private record FileVersions(
+      long appendCount, FileVersion current, FileVersion old, FileVersion extents) {}
 
   /** The latest file read of one {@link #runLookupBatch} call. */
   private static final class LookupBatch {
@@ -44,6 +45,7 @@ final class IdLog implements IdMap {
   private final IdLogReader currentReader;
   private final IdLogReader oldReader;
   private final IdArchive archive;
+  private final ExtentFile extentFile;
   private final StateLock lock;
 
   /** Never acquired: it only finds the senders of other machines. */
@@ -62,6 +64,11 @@ final class IdLog implements IdMap {
 
   private @Nullable FileVersion oldVersion;
   private boolean areOlderFilesRead;
+
+  // Read before the log's files, which are therefore at least as new.
+  private List<ExtentFile.Extent> extents = List.of();
+  private @Nullable FileVersion extentsVersion;
+
   private int readGapCount;
 
   /** Changes under the monitor. */
@@ -75,7 +82,8 @@ final class IdLog implements IdMap {
     this.path = path;
     this.lock = lock;
     this.senderLock = createSenderLock();
-    this.writer = new IdLogWriter(path);
+    this.extentFile = new ExtentFile(path);
+    this.writer = new IdLogWriter(path, extentFile);
     this.oldPath = path.resolveSibling(path.getFileName() + ".old");
     this.currentReader = new IdLogReader(path);
     this.oldReader = new IdLogReader(oldPath);
@@ -148,7 +156,12 @@ final class IdLog implements IdMap {
   }
 
   private void refreshBatch(LookupBatch batch, @Nullable FileVersions versions) throws IOException {
-    if (versions == null
+    FileVersion version = versions == null ? findVersion(extentFile.getPath()) : versions.extents();
+    if (!version.equals(extentsVersion)) {
+      extents = extentFile.readExtents();
+      extentsVersion = version;
+      readNewRecords();
+    } else if (versions == null
         || versions.appendCount() != appendCount.get()
         || !currentReader.hasReadVersion(
             versions.current().modifiedMillis(), versions.current().length())
@@ -161,9 +174,16 @@ final class IdLog implements IdMap {
     batch.isDamaged =
         findInTables(DAMAGE_KEY) > 0
             || archivedRuns.stream().anyMatch(run -> run.startsWithKey(DAMAGE_KEY))
-            || (firstValue > 0 && findValue(firstKey) < firstValue);
+            || (firstValue > 0 && findValue(firstKey) < firstValue)
+            || !extents.stream().allMatch(this::hasExtent);
     batch.appendCount = appendCount.get();
     batch.currentTable = currentReader.getTable();
+  }
+
+  private boolean hasExtent(ExtentFile.Extent extent) {
+    return currentReader.hasRead(extent)
+        || oldReader.hasRead(extent)
+        || IdRun.findMaxValue(archivedRuns, extent.firstKey()) >= extent.firstValue();
   }
 
   @Override
@@ -206,7 +226,11 @@ final class IdLog implements IdMap {
   }
 
   private FileVersions findVersions() {
-    return new FileVersions(appendCount.get(), findVersion(path), findVersion(oldPath));
+    return new FileVersions(
+        appendCount.get(),
+        findVersion(path),
+        findVersion(oldPath),
+        findVersion(extentFile.getPath()));
   }
 
   private static FileVersion findVersion(Path filePath) {
@@ -313,8 +337,12 @@ final class IdLog implements IdMap {
   }
 
   private void archiveOldFile() throws IOException {
+    List<ExtentFile.Extent> known = extentFile.readExtents();
     IdLogReader reader = new IdLogReader(oldPath);
     reader.readNewRecords();
+    if (known.stream().anyMatch(extent -> reader.isReading(extent) && !reader.hasRead(extent))) {
+      reader.getTable().putValue(DAMAGE_KEY, 1);
+    }
     if (reader.getTable().getEntryCount() > 0) {
       archive.addRun(reader.getTable().toRun());
     }

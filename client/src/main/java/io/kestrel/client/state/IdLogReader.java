@@ -35,6 +35,15 @@ final class IdLogReader {
     return table;
   }
 
+  boolean isReading(ExtentFile.Extent extent) {
+    return extent.isOfFile(firstRecord);
+  }
+
+  /** Returns whether all of {@code extent} has been read. */
+  boolean hasRead(ExtentFile.Extent extent) {
+    return isReading(extent) && offset >= extent.length();
+  }
+
   /** Returns whether the file of {@code modifiedMillis} and {@code length} has been read. */
   boolean hasReadVersion(long modifiedMillis, long length) {
     return modifiedMillis != 0 && modifiedMillis == readMillis && length == offset;

@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.security.SecureRandom;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -34,12 +36,14 @@ final class IdLogWriter {
 
   private final Path path;
   private final Path directory;
+  private final ExtentFile extentFile;
 
   /** The file whose name is known to be durable. */
   private @Nullable FileIdentity syncedFile;
 
-  IdLogWriter(Path path) {
+  IdLogWriter(Path path, ExtentFile extentFile) {
     this.path = path;
+    this.extentFile = extentFile;
     this.directory = requireNonNull(path.getParent());
   }
 
@@ -47,14 +51,28 @@ final class IdLogWriter {
   void appendRecords(byte[] records) throws IOException {
     DurableDirectories.createDirectories(directory);
     for (int attemptCount = 0; attemptCount < MAX_ATTEMPT_COUNT; attemptCount++) {
+      List<ExtentFile.Extent> extents = extentFile.readExtents();
       FileIdentity previous = findIdentity();
-      FileIdentity file = tryAppend(records) ? findIdentity() : null;
+      long minLength =
+          previous == null
+              ? 0
+              : extents.stream()
+                  .filter(extent -> extent.isOfFile(previous.firstRecord()))
+                  .mapToLong(ExtentFile.Extent::length)
+                  .max()
+                  .orElse(0);
+      // The appended records would hide that the file was shortened. A rotation shortens no file.
+      boolean isShortened =
+          path.toFile().length() < minLength && Objects.equals(previous, findIdentity());
+      long length = tryAppend(isShortened ? prependDamageRecord(records) : records);
+      FileIdentity file = length > 0 ? findIdentity() : null;
       // A file that was rotated meanwhile may have been archived without the records.
       if (file != null && file.equals(previous)) {
         if (!file.equals(syncedFile)) {
           DurableDirectories.syncDirectory(directory);
           syncedFile = file;
         }
+        extentFile.recordLength(file.firstRecord(), length);
         return;
       }
     }
@@ -62,8 +80,19 @@ final class IdLogWriter {
         path.toString(), null, "no complete append in attemptCount=" + MAX_ATTEMPT_COUNT);
   }
 
-  /** Returns false if it had to start the file, or to pad a record that a failed write left. */
-  private boolean tryAppend(byte[] records) throws IOException {
+  private static byte[] prependDamageRecord(byte[] records) {
+    return ByteBuffer.allocate(RECORD_BYTES + records.length)
+        .putLong(IdLogReader.DAMAGE_KEY)
+        .putLong(1)
+        .put(records)
+        .array();
+  }
+
+  /**
+   * Returns the file's durable length, or 0 if it had to start the file, or to pad a record that a
+   * failed write left.
+   */
+  private long tryAppend(byte[] records) throws IOException {
     try (FileChannel channel = FileChannel.open(path, OPTIONS, PrivateFiles.FILE_PERMISSIONS)) {
       if (channel.size() == 0) {
         // The first record identifies the file, so it has a random key.
@@ -73,15 +102,18 @@ final class IdLogWriter {
                 .putLong(nonce)
                 .putLong(IdLogFormat.NONCE_VALUE)
                 .flip());
-        return false;
+        return 0;
       }
       int paddingBytes = Math.floorMod(-channel.size(), RECORD_BYTES);
       ByteBuffer bytes =
           ByteBuffer.allocate(paddingBytes + records.length).put(paddingBytes, records);
       channel.write(bytes);
+      long length = channel.size();
       channel.force(false);
       // Two processes may pad the same record, so only an append without padding counts.
-      return paddingBytes == 0 && !bytes.hasRemaining() && channel.size() % RECORD_BYTES == 0;
+      return paddingBytes == 0 && !bytes.hasRemaining() && channel.size() % RECORD_BYTES == 0
+          ? length - length % RECORD_BYTES
+          : 0;
     }
   }
 

@@ -8,9 +8,9 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * A Bloom filter of sent IDs and their latest expiry, which a {@link ClientState} carries if its
- * store has no durable {@link SentIds}. A false positive makes a refusal wait for a proof of
- * absence. Immutable.
+ * A Bloom filter of sent IDs and of the homes that got them, and their latest expiry, which a
+ * {@link ClientState} carries if its store has no durable {@link SentIds}. A false positive makes a
+ * refusal wait for a proof of absence. Immutable.
  *
  * <p>It is a scalable filter: consecutive segments of one bit set, of increasing size. A key is in
  * one segment, so the union of two filters is that of their bits.

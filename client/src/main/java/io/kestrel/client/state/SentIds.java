@@ -54,6 +54,7 @@ public final class SentIds {
 
   private final IdMap sentIds;
   private final SentIdFilter earlierIds;
+  private final int earlierClusterCount;
   private final int recoveryCount;
 
   // The latest network epoch that this object has put, and that record's future.
@@ -65,10 +66,12 @@ public final class SentIds {
   private record Home(int bankId, int clusterId) {}
 
   SentIds(IdMap sentIds) {
-    this(sentIds, SentIdFilter.EMPTY, 0);
+    this(sentIds, SentIdFilter.EMPTY, 0, 0);
   }
 
-  private SentIds(IdMap sentIds, SentIdFilter earlierIds, int recoveryCount) {
+  private SentIds(
+      IdMap sentIds, SentIdFilter earlierIds, int earlierClusterCount, int recoveryCount) {
+    this.earlierClusterCount = earlierClusterCount;
     this.recoveryCount = recoveryCount;
     this.sentIds = sentIds;
     this.earlierIds = earlierIds;
@@ -79,9 +82,11 @@ public final class SentIds {
         new TemporaryIdMap(Path.of(System.getProperty("java.io.tmpdir")), IdMap.MERGE_EXECUTOR));
   }
 
-  /** Returns a view in which the IDs of {@code filter} also count as sent. */
-  public SentIds withEarlierIds(SentIdFilter filter) {
-    return new SentIds(sentIds, filter, recoveryCount);
+  /** Returns a view in which the IDs and homes of the filter of {@code state} also count. */
+  public SentIds withEarlierIds(ClientState state) {
+    int clusterCount =
+        1 + state.clusters().stream().mapToInt(ClusterRecord::getClusterId).max().orElse(0);
+    return new SentIds(sentIds, state.sentIdFilter(), clusterCount, recoveryCount);
   }
 
   /**
@@ -89,7 +94,9 @@ public final class SentIds {
    * clusters and sizes do not.
    */
   public SentIds withRecoveryCount(int count) {
-    return count == recoveryCount ? this : new SentIds(sentIds, earlierIds, count);
+    return count == recoveryCount
+        ? this
+        : new SentIds(sentIds, earlierIds, earlierClusterCount, count);
   }
 
   private long scopeKey(long key) {
@@ -161,7 +168,7 @@ public final class SentIds {
             write != null && !write.isCompletedExceptionally()
                 ? write
                 : CompletableFuture.allOf(
-                    putValue(computeClusterKey(bankId, clusterId, HOME_TAG), 1),
+                    putValue(computeHomeKey(bankId, clusterId), 1),
                     putValue(computeClusterKey(bankId, 0, MAX_HOME_TAG), clusterId + 1L)));
   }
 
@@ -171,10 +178,12 @@ public final class SentIds {
   }
 
   private boolean hasSeveralHomes(int bankId, long networkEpoch) throws IOException {
-    long clusterCount = getValue(computeClusterKey(bankId, 0, MAX_HOME_TAG));
+    long clusterCount =
+        Math.max(earlierClusterCount, getValue(computeClusterKey(bankId, 0, MAX_HOME_TAG)));
     int homeCount = 0;
     for (int clusterId = 0; clusterId < clusterCount; clusterId++) {
-      if (getValue(computeClusterKey(bankId, clusterId, HOME_TAG)) > 0
+      long homeKey = computeHomeKey(bankId, clusterId);
+      if ((getValue(homeKey) > 0 || earlierIds.findExpiryMillis(homeKey) > 0)
           && findRetirementEpoch(clusterId) > networkEpoch) {
         homeCount++;
       }
@@ -184,6 +193,14 @@ public final class SentIds {
 
   private long findRetirementEpoch(int clusterId) throws IOException {
     return Integer.MAX_VALUE - getValue(computeClusterKey(0, clusterId, RETIRED_TAG));
+  }
+
+  /**
+   * Returns the key by which a {@link SentIdFilter} records that the bank has used {@code
+   * clusterId}.
+   */
+  public long computeHomeKey(int bankId, int clusterId) {
+    return computeClusterKey(bankId, clusterId, HOME_TAG);
   }
 
   private long computeClusterKey(int bankId, int clusterId, int tag) {
@@ -286,8 +303,9 @@ public final class SentIds {
     long value = sentIds.getValues(new long[] {key})[0];
     if (value == IdMap.UNKNOWN_VALUE) {
       throw new IOException(
-          "the .sent files beside the state file are damaged; stop their processes, remove those"
-              + " files, and use resubmit for earlier IDs");
+          "the .sent files beside the state file are damaged, shortened or missing; stop their"
+              + " processes, remove those files and the .extent file, and use resubmit for earlier"
+              + " IDs");
     }
     return value;
   }

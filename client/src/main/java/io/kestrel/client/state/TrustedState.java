@@ -181,6 +181,14 @@ public final class TrustedState {
     return store != null;
   }
 
+  /** Adds a key of {@link SentIds#computeHomeKey} to the state's {@link SentIdFilter}. */
+  public void addHomeKey(long homeKey) {
+    // The check saves a copy of the filter per request.
+    if (state.sentIdFilter().findExpiryMillis(homeKey) == 0) {
+      state = state.withSentIds(state.sentIdFilter().withKeys(new long[] {homeKey}, 1));
+    }
+  }
+
   /** Adds {@code ids} to the state's {@link SentIdFilter}, and completes like {@link #save}. */
   public CompletableFuture<Void> saveSentIds(int bankId, List<UUID> ids, long expiryMillis) {
     state =

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage to the files of sent IDs makes no sent ID look new. */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -36,13 +37,51 @@ class DamagedSentIdsTest {
   @TempDir private Path directory;
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "TRUNCATION")
+  @EnumSource
   void detectsADamagedLog(Damage damage) throws IOException {
     recordIds(SENT_IDS);
 
     damageFile(getLogPath(), damage);
 
     assertThat(countRefusable(openIds(), SENT_IDS)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void remembersALostLogAfterFurtherAppends(boolean isRemoved) throws IOException {
+    recordIds(SENT_IDS);
+    if (isRemoved) {
+      Files.delete(getLogPath());
+    } else {
+      damageFile(getLogPath(), Damage.TRUNCATION);
+    }
+    assertThat(countRefusable(openIds(), SENT_IDS)).isZero();
+
+    recordIds(createIds(2, 2_000));
+
+    assertThat(countRefusable(openIds(), SENT_IDS)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void detectsThatAnOlderFileWasRemoved(boolean isArchived) throws IOException {
+    recordGenerations(1, 2);
+    recordIds(createIds(3, 1));
+    assertThat(countRefusable(openIds(), NEW_IDS)).isEqualTo(NEW_IDS.size());
+
+    Files.delete(isArchived ? listRuns().get(0) : directory.resolve("state.sent.old"));
+
+    assertThat(countRefusable(openIds(), createIds(isArchived ? 1 : 2, 100))).isZero();
+  }
+
+  @Test
+  void refusesNewIdsOnceTheExtentFileIsRemovedToo() throws IOException {
+    recordIds(SENT_IDS);
+
+    Files.delete(getLogPath());
+    Files.delete(directory.resolve("state.extent"));
+
+    assertThat(countRefusable(openIds(), NEW_IDS)).isEqualTo(NEW_IDS.size());
   }
 
   @Test

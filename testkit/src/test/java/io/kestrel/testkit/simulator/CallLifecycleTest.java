@@ -1,30 +1,30 @@
 package io.kestrel.testkit.simulator;
 
-import java.time.Instant;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.CompletableFuture;
-import io.kestrel.protocol.transfer.Group;
-import java.util.Map;
-import java.util.Locale;
-import java.time.Duration;
-import java.util.stream.Stream;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kestrel.client.BankClient;
-import org.junit.jupiter.api.Test;
-import io.kestrel.client.Verified;
-import java.util.UUID;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Signer;
-import io.kestrel.protocol.crypto.Signature;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.client.TransferReceipt;
-import java.util.List;
+import io.kestrel.client.Verified;
 import io.kestrel.protocol.crypto.PublicKey;
-
+import io.kestrel.protocol.crypto.Signature;
+import io.kestrel.protocol.transfer.Group;
+import io.kestrel.protocol.transfer.Transfer;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Every operation of the SDK that records an entry ends on time, with a true outcome. */
@@ -42,6 +42,7 @@ class CallLifecycleTest {
   enum Operation {
     SUBMIT,
     RESUBMIT,
+    SUBMIT_WHILE,
     SUBMIT_AFTER_READS,
     CANCEL_TRANSFER,
     CREATE_RESERVATION,
@@ -52,7 +53,8 @@ class CallLifecycleTest {
   }
 
   private final Simulation simulation = new Simulation(SimulationSettings.create(1, 4, 4)).start();
-  private final Instant expiry = Instant.ofEpochMilli(SimulatedProcess.START_MILLIS).plusSeconds(120);
+  private final Instant expiry =
+      Instant.ofEpochMilli(SimulatedProcess.START_MILLIS).plusSeconds(120);
   private final TransferReceipt reservation;
   private final long originalPosition;
   private boolean isSignerFailing;
@@ -65,7 +67,7 @@ class CallLifecycleTest {
     originalPosition = assertSaved(otherBank.submit(credit)).getPosition();
     reservation = assertSaved(otherBank.createReservation(credit.withId(new UUID(8, 1)), expiry));
     simulation.getBanks().recordSigned(Transfer.createCancellation(ID, null));
-// A later return has one more read than the first.
+    // A later return has one more read than the first.
     assertSaved(startOperation(Operation.RETURN_TRANSFER, openBank(), new UUID(8, 2)));
   }
 
@@ -80,7 +82,8 @@ class CallLifecycleTest {
             .map(Method::getName)
             .map(name -> name.replaceAll("([A-Z])", "_$1").toUpperCase(Locale.ROOT));
 
-    assertThat(methodNames).hasSameElementsAs(Arrays.stream(Operation.values()).map(Operation::name).toList());
+    assertThat(methodNames)
+        .hasSameElementsAs(Arrays.stream(Operation.values()).map(Operation::name).toList());
   }
 
   @ParameterizedTest
@@ -103,7 +106,8 @@ class CallLifecycleTest {
     setHomePaused(true);
     BankClient bank = openBank().withTimeout(CALL_TIMEOUT);
     List<UUID> ids = IntStream.range(0, 4).mapToObj(index -> new UUID(7, index)).toList();
-    List<CompletableFuture<Outcome>> calls = ids.stream().map(id -> startOperation(operation, bank, id)).toList();
+    List<CompletableFuture<Outcome>> calls =
+        ids.stream().map(id -> startOperation(operation, bank, id)).toList();
 
     simulation.runFor(CALL_TIME_LIMIT);
 
@@ -136,7 +140,8 @@ class CallLifecycleTest {
     simulation.runFor(Duration.ofSeconds(3));
 
     TransferReceipt entry = await(bank.findTransfer(ID)).value().orElseThrow();
-    assertThat(assertSaved(startOperation(operation, bank, ID)).getPosition()).isEqualTo(entry.getPosition());
+    assertThat(assertSaved(startOperation(operation, bank, ID)).getPosition())
+        .isEqualTo(entry.getPosition());
   }
 
   @ParameterizedTest
@@ -155,12 +160,16 @@ class CallLifecycleTest {
 
   private CompletableFuture<Outcome> startOperation(Operation operation, BankClient bank, UUID id) {
     Transfer payment = createPayment(id, BANK_ID, OTHER_BANK_ID, 1);
-    Group.Leg leg = new Group.Leg(payment.payerAccount(), payment.payeeAccount(), 1, "EUR", NO_REFERENCE);
+    Group.Leg leg =
+        new Group.Leg(payment.payerAccount(), payment.payeeAccount(), 1, "EUR", NO_REFERENCE);
     return switch (operation) {
       case SUBMIT -> bank.submit(payment);
+      case SUBMIT_WHILE -> bank.submitWhile(payment, () -> true);
       case RESUBMIT -> bank.resubmit(payment);
       case SUBMIT_AFTER_READS ->
-          bank.submitAfterReads(List.of(id), client -> client.findTransfer(id).thenCompose(_ -> client.submit(payment)));
+          bank.submitAfterReads(
+              List.of(id),
+              client -> client.findTransfer(id).thenCompose(_ -> client.submit(payment)));
       case CANCEL_TRANSFER -> bank.cancelTransfer(payment);
       case CREATE_RESERVATION -> bank.createReservation(payment, expiry);
       case COMMIT_RESERVATION -> bank.commitReservation(id, reservation, 1);
@@ -171,7 +180,8 @@ class CallLifecycleTest {
   }
 
   private BankClient openBank() {
-    Signer key = Signer.create(FastSignatureScheme.INSTANCE, simulation.getKeys().getBankKey(BANK_ID));
+    Signer key =
+        Signer.create(FastSignatureScheme.INSTANCE, simulation.getKeys().getBankKey(BANK_ID));
     Signer signer =
         new Signer() {
           @Override
@@ -187,7 +197,9 @@ class CallLifecycleTest {
             return key.sign(message);
           }
         };
-    return simulation.openConnection("client-" + ++connectionCount, HOME_ID).openBank(BANK_ID, 0, signer);
+    return simulation
+        .openConnection("client-" + ++connectionCount, HOME_ID)
+        .openBank(BANK_ID, 0, signer);
   }
 
   private void setHomePaused(boolean isPaused) {
@@ -196,7 +208,8 @@ class CallLifecycleTest {
 
   private void assertUnsent(Operation operation, CompletableFuture<Outcome> call) {
     assertThat(simulation.await("the outcome", call, CALL_TIME_LIMIT))
-        .isInstanceOf(operation == Operation.RESUBMIT ? Outcome.Unknown.class : Outcome.Refused.class);
+        .isInstanceOf(
+            operation == Operation.RESUBMIT ? Outcome.Unknown.class : Outcome.Refused.class);
   }
 
   private void assertNeverRecorded(List<UUID> ids) {
@@ -218,6 +231,12 @@ class CallLifecycleTest {
   }
 
   private static Transfer createPayment(UUID id, int payerId, int payeeId, long amount) {
-    return new Transfer(id, SettlementTraffic.getAccount(payerId, 0), SettlementTraffic.getAccount(payeeId, 0), amount, "EUR", NO_REFERENCE);
+    return new Transfer(
+        id,
+        SettlementTraffic.getAccount(payerId, 0),
+        SettlementTraffic.getAccount(payeeId, 0),
+        amount,
+        "EUR",
+        NO_REFERENCE);
   }
 }

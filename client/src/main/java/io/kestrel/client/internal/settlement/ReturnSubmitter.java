@@ -1,8 +1,5 @@
 package io.kestrel.client.internal.settlement;
 
-import java.util.concurrent.Executor;
-import java.util.function.Function;
-
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.BankClient;
@@ -22,6 +19,8 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /**
  * Builds each return from its original's last one. A connection's returns of one original are
@@ -75,7 +74,9 @@ public final class ReturnSubmitter {
    * @param bank the client of the return's call
    * @param reportRecorded ends that call with an outcome that needs no submission
    */
-  @SuppressWarnings("FutureReturnValueIgnored") public CompletableFuture<Outcome> submitReturn(BankClient bank, Order order, Function<Outcome, CompletableFuture<Outcome>> reportRecorded) {
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public CompletableFuture<Outcome> submitReturn(
+      BankClient bank, Order order, Function<Outcome, CompletableFuture<Outcome>> reportRecorded) {
     CompletableFuture<Boolean> start = new CompletableFuture<>();
     CompletableFuture<Outcome> outcome =
         start.thenCompose(ignored -> submitUnlessRecorded(bank, order, reportRecorded));
@@ -96,7 +97,8 @@ public final class ReturnSubmitter {
    * A recorded return that is sent again would take the next index, and add an entry. An original's
    * first return cannot be one, so it needs no look-up.
    */
-  private static CompletableFuture<Outcome> submitUnlessRecorded(BankClient bank, Order order, Function<Outcome, CompletableFuture<Outcome>> reportRecorded) {
+  private static CompletableFuture<Outcome> submitUnlessRecorded(
+      BankClient bank, Order order, Function<Outcome, CompletableFuture<Outcome>> reportRecorded) {
     return bank.getReturnStatus(order.originalPosition())
         .thenApply(status -> requirePayee(bank.getBankId(), status.value()))
         .thenCompose(
@@ -107,15 +109,16 @@ public final class ReturnSubmitter {
   }
 
   private static CompletableFuture<Outcome> submitLaterReturn(
-      BankClient bank, Order order, ReturnStatus status, Function<Outcome, CompletableFuture<Outcome>> reportRecorded) {
+      BankClient bank,
+      Order order,
+      ReturnStatus status,
+      Function<Outcome, CompletableFuture<Outcome>> reportRecorded) {
     return bank.findTransfer(order.id())
         .thenCompose(
             recorded ->
                 recorded
                     .value()
-                    .map(
-                        receipt ->
-                            reportRecorded.apply(order.compareRecorded(receipt)))
+                    .map(receipt -> reportRecorded.apply(order.compareRecorded(receipt)))
                     .orElseGet(() -> bank.submit(order.createTransfer(status))));
   }
 

@@ -269,8 +269,7 @@ public final class BankQueue {
         || submissions.stream().noneMatch(queued -> queued.getRemainingNanos(nowNanos) <= 0)) {
       return;
     }
-    Outcome refused =
-        Submission.createDeadlineRefusal(cause.get());
+    Outcome refused = Submission.createDeadlineRefusal(cause.get());
     for (Submission submission : takeSubmissions(Integer.MAX_VALUE)) {
       if (submission.getRemainingNanos(nowNanos) <= 0) {
         submission.finish(refused);

@@ -1,15 +1,15 @@
 package io.kestrel.client.internal.submission;
 
-import io.kestrel.protocol.transfer.KeyPolicy;
-import java.util.concurrent.CompletableFuture;
-import java.util.UUID;
-import io.kestrel.protocol.transfer.Transfer;
-import java.util.function.Consumer;
-import java.util.List;
-import java.util.HashSet;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.internal.legacy.ResendCheck;
+import io.kestrel.protocol.transfer.KeyPolicy;
+import io.kestrel.protocol.transfer.Transfer;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * A call that reads or queues before it submits. From its start, its keys count as open, and its
@@ -29,13 +29,18 @@ public final class OpenCall {
   private final Set<UUID> heldKeys;
   private boolean hasEndedUnsent;
 
-/** Whether another client is known to have submitted a key. */
-private volatile boolean isResubmission;
+  /** Whether another client is known to have submitted a key. */
+  private volatile boolean isResubmission;
 
   /** The caller has counted {@code keys}, which are distinct, as open. */
   OpenCall(
-      BankQueue bank, List<UUID> keys, long startNanos, long deadlineNanos,
-      SentIdRecorder.Baseline baseline, OutcomeReporter reporter, Consumer<OpenCall> onClosed) {
+      BankQueue bank,
+      List<UUID> keys,
+      long startNanos,
+      long deadlineNanos,
+      SentIdRecorder.Baseline baseline,
+      OutcomeReporter reporter,
+      Consumer<OpenCall> onClosed) {
     this.bank = bank;
     this.keys = keys;
     this.heldKeys = new HashSet<>(keys);
@@ -80,8 +85,8 @@ private volatile boolean isResubmission;
   }
 
   /**
-   * Runs {@code countKeys}, by which a step counts {@code stepKeys} as open, and then stops counting
-   * them itself. Does neither, and returns false, if the call has ended unsent.
+   * Runs {@code countKeys}, by which a step counts {@code stepKeys} as open, and then stops
+   * counting them itself. Does neither, and returns false, if the call has ended unsent.
    */
   synchronized boolean tryHandOver(List<UUID> stepKeys, Runnable countKeys) {
     if (hasEndedUnsent) {
@@ -100,9 +105,11 @@ private volatile boolean isResubmission;
     }
   }
 
-  void markResubmission() { isResubmission = true; }
+  void markResubmission() {
+    isResubmission = true;
+  }
 
-/** Returns whether another submission may record one of the keys. */
+  /** Returns whether another submission may record one of the keys. */
   boolean mayBeRecorded() {
     return keys.stream().map(this::createPlaceholder).anyMatch(reporter::mayBeRecorded);
   }
@@ -124,12 +131,17 @@ private volatile boolean isResubmission;
       releaseKeys(keys);
     }
     placeholders.forEach(placeholder -> placeholder.finish(outcome));
-    List<CompletableFuture<Outcome>> results = placeholders.stream().map(Submission::getFuture).toList();
+    List<CompletableFuture<Outcome>> results =
+        placeholders.stream().map(Submission::getFuture).toList();
     CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
         .thenRun(
             () ->
                 unsentOutcome.complete(
-                    results.stream().map(CompletableFuture::join).filter(Outcome.Unknown.class::isInstance).findFirst().orElse(outcome)));
+                    results.stream()
+                        .map(CompletableFuture::join)
+                        .filter(Outcome.Unknown.class::isInstance)
+                        .findFirst()
+                        .orElse(outcome)));
   }
 
   public void endAtDeadline(String cause) {
@@ -140,8 +152,14 @@ private volatile boolean isResubmission;
   private Submission createPlaceholder(UUID key) {
     Transfer transfer = new Transfer(key, 0, 0, 0, "XXX", new byte[0]);
     return new Submission(
-        bank, transfer, transfer, KeyPolicy.UETR_AND_TX_ID, new ResendCheck(null, /* isConfirmedNew= */ true), deadlineNanos,
-        isResubmission, reporter);
+        bank,
+        transfer,
+        transfer,
+        KeyPolicy.UETR_AND_TX_ID,
+        new ResendCheck(null, /* isConfirmedNew= */ true),
+        deadlineNanos,
+        isResubmission,
+        reporter);
   }
 
   /** Releases the keys that the call has not submitted. */

@@ -1,25 +1,25 @@
 package io.kestrel.client.internal.submission;
 
-import java.util.LinkedHashSet;
-import io.kestrel.client.internal.lookup.TransferLookup;
-import io.kestrel.client.state.TrustedState;
-import io.kestrel.client.internal.session.CallContext;
-import java.util.concurrent.TimeUnit;
-import io.kestrel.client.internal.session.Callbacks;
-import io.kestrel.client.internal.session.Failures;
-import io.kestrel.protocol.api.Failure;
-import java.util.UUID;
-import org.jspecify.annotations.Nullable;
-import io.kestrel.client.internal.session.Router;
-import java.util.List;
-import java.util.HashSet;
 import io.kestrel.client.Outcome;
+import io.kestrel.client.internal.lookup.LookupResults;
+import io.kestrel.client.internal.lookup.TransferLookup;
+import io.kestrel.client.internal.session.CallContext;
+import io.kestrel.client.internal.session.Callbacks;
+import io.kestrel.client.internal.session.ClusterSession;
+import io.kestrel.client.internal.session.Failures;
+import io.kestrel.client.internal.session.Router;
+import io.kestrel.client.state.TrustedState;
+import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.receipt.AbsenceStatement;
-import java.util.Set;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.Collection;
-import io.kestrel.client.internal.session.ClusterSession;
-import io.kestrel.client.internal.lookup.LookupResults;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Begins each {@link OpenCall}, and ends those that still read or queue at their deadline or in an
@@ -29,9 +29,10 @@ public final class OpenCalls {
   /** Within this time a call whose reads have answers reaches its submission, which knows more. */
   private static final long MIN_REFUSAL_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  private static final Outcome CLOSED_REFUSAL = new Outcome.Refused(Failures.CLOSED.getCode(), Failures.CLOSED.getMessage());
+  private static final Outcome CLOSED_REFUSAL =
+      new Outcome.Refused(Failures.CLOSED.getCode(), Failures.CLOSED.getMessage());
 
-private final Scheduler scheduler;
+  private final Scheduler scheduler;
   private final Router router;
   private final TrustedState trustedState;
   private final OutcomeReporter reporter;
@@ -42,11 +43,15 @@ private final Scheduler scheduler;
 
   private boolean isClosed;
 
-/** The open calls whose keys have been looked up, or are being. For the connection's thread. */
+  /** The open calls whose keys have been looked up, or are being. For the connection's thread. */
   private final Set<OpenCall> lookedUpCalls = new HashSet<>();
 
   public OpenCalls(
-      Scheduler scheduler, Router router, TrustedState trustedState, OutcomeReporter reporter, SentIdRecorder sentIds) {
+      Scheduler scheduler,
+      Router router,
+      TrustedState trustedState,
+      OutcomeReporter reporter,
+      SentIdRecorder sentIds) {
     this.scheduler = scheduler;
     this.router = router;
     this.trustedState = trustedState;
@@ -55,7 +60,8 @@ private final Scheduler scheduler;
   }
 
   /** Begins a call, which is a step of {@code parent} if that is given. Runs on any thread. */
-  public OpenCall beginCall(BankQueue bank, Collection<UUID> keys, long deadlineNanos, @Nullable OpenCall parent) {
+  public OpenCall beginCall(
+      BankQueue bank, Collection<UUID> keys, long deadlineNanos, @Nullable OpenCall parent) {
     List<UUID> distinctKeys = List.copyOf(new LinkedHashSet<>(keys));
     Runnable countKeys = () -> distinctKeys.forEach(key -> reporter.holdKey(bank.getBankId(), key));
     if (parent == null) {
@@ -116,11 +122,15 @@ private final Scheduler scheduler;
     }
     long nowNanos = scheduler.getMonotonicNanos();
     if (nowNanos - call.getDeadlineNanos() >= 0) {
-      call.endAtDeadline("its reads, or the earlier returns of its original, have not ended; " + router.describeProblem());
+      call.endAtDeadline(
+          "its reads, or the earlier returns of its original, have not ended; "
+              + router.describeProblem());
       return;
     }
     Failure cause = router.findBankWriteRefusal(call.getBank().getBankId());
-    if (cause == null || nowNanos - call.getStartNanos() < MIN_REFUSAL_AGE_NANOS || call.mayBeRecorded()) {
+    if (cause == null
+        || nowNanos - call.getStartNanos() < MIN_REFUSAL_AGE_NANOS
+        || call.mayBeRecorded()) {
       return;
     }
     Outcome refusal = new Outcome.Refused(cause.getCode(), cause.getMessage());
@@ -141,12 +151,14 @@ private final Scheduler scheduler;
       return;
     }
     LookupResults results = new LookupResults();
-    TransferLookup lookup = results.createLookup(session, trustedState, bank.getBankId(), call.getKeys());
+    TransferLookup lookup =
+        results.createLookup(session, trustedState, bank.getBankId(), call.getKeys());
     lookup
         .start(scheduler, new CallContext(bank::getPrincipal))
         .whenComplete(
             (isDecided, failure) -> {
-              if (results.getEntries().isEmpty() && call.getKeys().stream().noneMatch(lookup::isPending)) {
+              if (results.getEntries().isEmpty()
+                  && call.getKeys().stream().noneMatch(lookup::isPending)) {
                 call.endUnsent(refusal);
               } else {
                 call.markResubmission();

@@ -147,7 +147,7 @@ public final class PaymentFollower {
   /** Records {@code transfer}, and then follows {@code submission} again. */
   @SuppressWarnings("FutureReturnValueIgnored")
   private void submitSubstitute(Submission submission, Transfer transfer) {
-    
+
     requireNonNull(submitter)
         .submit(
             submission.getBank(),
@@ -155,7 +155,9 @@ public final class PaymentFollower {
             KeyPolicy.UETR_AND_TX_ID,
             // The alternate ID of a correction is recorded, so it moves no money.
             new ResendCheck(null, /* isConfirmedNew= */ true),
-            submission.getDeadlineNanos(), /* isResubmission= */ true, /* call= */ null)
+            submission.getDeadlineNanos(),
+            /* isResubmission= */ true,
+            /* call= */ null)
         .thenAccept(
             outcome -> {
               if (outcome instanceof Outcome.Unknown) {

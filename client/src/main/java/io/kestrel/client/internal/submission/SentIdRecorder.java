@@ -76,7 +76,7 @@ public final class SentIdRecorder {
       Scheduler scheduler,
       Executor workerExecutor,
       Executor connectionExecutor) {
-    this.sentIds = sentIds.withEarlierIds(trustedState.getState().sentIdFilter());
+    this.sentIds = sentIds.withEarlierIds(trustedState.getState());
     this.senderLock = sentIds.createSenderLock();
     this.trustedState = trustedState;
     this.areIdsInState = trustedState.hasStore() && !sentIds.isDurable();
@@ -170,6 +170,9 @@ public final class SentIdRecorder {
     CompletableFuture<Void> epochWrite =
         CompletableFuture.allOf(
             sentIds.recordNetworkEpoch(networkEpoch), sentIds.recordHome(bankId, clusterId));
+    if (areIdsInState) {
+      trustedState.addHomeKey(sentIds.computeHomeKey(bankId, clusterId));
+    }
     return areIdsInState
         ? trustedState
             .saveSentIds(bankId, ids, expiryMillis)

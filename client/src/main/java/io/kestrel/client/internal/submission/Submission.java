@@ -1,7 +1,5 @@
 package io.kestrel.client.internal.submission;
 
-import io.kestrel.protocol.api.ErrorCode;
-
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.BankClient;
@@ -11,6 +9,7 @@ import io.kestrel.client.PaymentResolver;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.internal.legacy.ResendCheck;
 import io.kestrel.client.internal.lookup.FormerKeys;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.KeyPolicy;
@@ -64,7 +63,8 @@ final class Submission {
       Transfer payment,
       KeyPolicy keyPolicy,
       ResendCheck resendCheck,
-      long deadlineNanos, boolean isResubmission,
+      long deadlineNanos,
+      boolean isResubmission,
       OutcomeReporter reporter) {
     this.bank = bank;
     this.reusedTxIdKey = FormerKeys.findReusedTxIdKey(transfer, keyPolicy);
@@ -267,7 +267,8 @@ final class Submission {
   }
 
   /**
-   * Nothing is first sent after its deadline. Another process may have refused the ID of a submission that lacked its lock or record.
+   * Nothing is first sent after its deadline. Another process may have refused the ID of a
+   * submission that lacked its lock or record.
    */
   void refuseIfUnsendable(long nowNanos) {
     if (waitFailure != null) {
@@ -278,7 +279,8 @@ final class Submission {
   }
 
   static Outcome createDeadlineRefusal(String cause) {
-    return new Outcome.Refused(ErrorCode.DEADLINE_EXCEEDED, "not sent before its deadline: " + cause);
+    return new Outcome.Refused(
+        ErrorCode.DEADLINE_EXCEEDED, "not sent before its deadline: " + cause);
   }
 
   CompletableFuture<Outcome> getFuture() {
@@ -286,7 +288,8 @@ final class Submission {
   }
 
   long getTimeoutNanos() {
-    return deadlineNanos - startNanos; }
+    return deadlineNanos - startNanos;
+  }
 
   void startTimeout(long nowNanos) {
     startNanos = nowNanos;

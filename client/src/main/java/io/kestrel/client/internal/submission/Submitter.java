@@ -1,7 +1,5 @@
 package io.kestrel.client.internal.submission;
 
-import org.jspecify.annotations.Nullable;
-
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.internal.legacy.ResendCheck;
@@ -27,6 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects transfers from any thread and batches them by bank.
@@ -121,7 +120,9 @@ public final class Submitter {
       Transfer transfer,
       KeyPolicy keyPolicy,
       ResendCheck resendCheck,
-      long deadlineNanos, boolean isResubmission, @Nullable OpenCall call) {
+      long deadlineNanos,
+      boolean isResubmission,
+      @Nullable OpenCall call) {
     return addSubmission(
         new Submission(
             bank,
@@ -129,7 +130,10 @@ public final class Submitter {
             transfer,
             keyPolicy,
             resendCheck,
-            deadlineNanos, isResubmission, reporter), call);
+            deadlineNanos,
+            isResubmission,
+            reporter),
+        call);
   }
 
   /** Runs on any thread. */
@@ -138,8 +142,9 @@ public final class Submitter {
       Transfer transfer,
       KeyPolicy keyPolicy,
       ResendCheck resendCheck,
-      long timeoutNanos,
-      BooleanSupplier sendCondition) {
+      long deadlineNanos,
+      BooleanSupplier sendCondition,
+      @Nullable OpenCall call) {
     Submission submission =
         new Submission(
             bank,
@@ -147,11 +152,11 @@ public final class Submitter {
             transfer,
             keyPolicy,
             resendCheck,
-            timeoutNanos,
+            deadlineNanos,
             /* isResubmission= */ false,
             reporter);
     submission.setSendCondition(sendCondition);
-    return addSubmission(submission);
+    return addSubmission(submission, call);
   }
 
   /** Runs on any thread. */
@@ -160,7 +165,8 @@ public final class Submitter {
       Transfer payment,
       KeyPolicy keyPolicy,
       ResendCheck resendCheck,
-      long deadlineNanos, @Nullable OpenCall call) {
+      long deadlineNanos,
+      @Nullable OpenCall call) {
     Transfer cancellation =
         Transfer.createCancellation(payment.id(), payment.alternateId())
             .withDerivedId(payment.hasDerivedId());
@@ -171,7 +177,10 @@ public final class Submitter {
             payment,
             keyPolicy,
             resendCheck,
-            deadlineNanos, /* isResubmission= */ false, reporter), call);
+            deadlineNanos,
+            /* isResubmission= */ false,
+            reporter),
+        call);
   }
 
   private CompletableFuture<Outcome> addSubmission(Submission submission, @Nullable OpenCall call) {
@@ -184,7 +193,7 @@ public final class Submitter {
     }
     int excessCount = reporter.countExcess(settings.maxOutstandingTransfers());
     if (excessCount > 0) {
-      
+
       sentIds.runLookupBatch(() -> refuseExcess(submission, excessCount));
       if (submission.isFinished()) {
         return submission.getFuture();
