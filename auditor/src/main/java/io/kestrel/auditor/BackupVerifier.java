@@ -82,8 +82,8 @@ public final class BackupVerifier {
           "the entries have root=%s, expected the snapshot's root=%s; use another backup"
               .formatted(report.ledgerRoot(), snapshot.frontier().getRoot()));
     }
-    previouslyProved = proved;
-    return verifyProofs(proved) ? Backup.listConfigurations(snapshot) : proved;
+    previouslyProved = backup.selectStoredConfigurations(proved);
+    return verifyProofs(previouslyProved) ? Backup.listConfigurations(snapshot) : proved;
   }
 
   private static long countEpochs(List<Configuration> configurations) {

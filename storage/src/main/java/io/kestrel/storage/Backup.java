@@ -170,6 +170,13 @@ public final class Backup {
     }
   }
 
+  /** Returns those {@code configurations} whose earlier proofs are all stored. It reads none. */
+  public List<Configuration> selectStoredConfigurations(List<Configuration> configurations) {
+    try (ProofFileReader reader = openProofs(/* readsAllProofs= */ false)) {
+      return configurations.stream().filter(reader::hasProofsBefore).toList();
+    }
+  }
+
   /** Returns the configuration of each cluster that has ended an epoch. */
   public static List<Configuration> listConfigurations(Snapshot snapshot) {
     return snapshot.ledgerState().getClusters().stream()
@@ -214,7 +221,14 @@ public final class Backup {
    * snapshot.
    */
   public boolean hasUnfinishedWrite() {
-    return BackupWriteMarker.findMarker(new FileSystemDirectory(directory)) != null;
+    return findWriteMarker() != null;
+  }
+
+  /** An interrupted restore leaves its marker, which says nothing once a replica has started. */
+  private @Nullable BackupWriteMarker findWriteMarker() {
+    return FileStorage.hasLog(directory)
+        ? null
+        : BackupWriteMarker.findMarker(new FileSystemDirectory(directory));
   }
 
   /** Checks, by their names alone, that no whole segment below the snapshot is missing. */
@@ -250,7 +264,7 @@ public final class Backup {
   }
 
   ProofFileReader openProofs(boolean readsAllProofs) {
-    BackupWriteMarker marker = BackupWriteMarker.findMarker(new FileSystemDirectory(directory));
+    BackupWriteMarker marker = findWriteMarker();
     return new ProofFileReader(
         new BadSectorDirectory(
             new FileSystemDirectory(directory.resolve(DirectoryStorage.PROOFS_DIRECTORY))),

@@ -99,6 +99,11 @@ public final class BackupWriter {
               .formatted(size, previousSize, target));
     }
     previous.requireSegmentFiles();
+    List<Configuration> copied = Backup.listConfigurations(previous.getSnapshot());
+    if (!previous.selectStoredConfigurations(copied).equals(copied)) {
+      throw new IOException(
+          target + " lacks configuration proofs; create a new backup in another directory");
+    }
   }
 
   private void copyLedger(

@@ -3,12 +3,14 @@ package io.kestrel.storage;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
 import io.kestrel.storage.disk.Frames;
 import io.kestrel.storage.disk.RecordFile;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the intact proofs of a {@link FileProofStore} without changing any file. */
@@ -60,6 +62,14 @@ final class ProofFileReader implements AutoCloseable {
 
   boolean hasDamage() {
     return hasDamage;
+  }
+
+  /** Returns whether the file reaches each proof before {@code configuration}. It reads none. */
+  boolean hasProofsBefore(Configuration configuration) {
+    long sizeBytes = file == null ? 0 : file.getSize();
+    return sizeBytes >= listedEndOffset
+        && LongStream.range(0, configuration.epoch())
+            .allMatch(epoch -> offsets.containsKey(new ProofId(configuration.clusterId(), epoch)));
   }
 
   /** Returns the last intact proof that ends {@code epoch}, or null. It is not verified. */

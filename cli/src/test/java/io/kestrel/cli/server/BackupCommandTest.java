@@ -14,8 +14,10 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.RegionConnection;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.command.profile.ClientProfile;
+import io.kestrel.core.chain.LogRecord;
 import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.merge.ExecutionPoint.ChainPoint;
+import io.kestrel.core.store.WriteAheadLog;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.core.sync.snapshot.SnapshotCertificate;
 import io.kestrel.protocol.batch.BatchHeader;
@@ -219,6 +221,49 @@ class BackupCommandTest {
     Files.delete(findFile(copy, ".segment"));
 
     assertThat(extendBackup(copy).errorOutput()).contains("lacks the file with position=0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsNoProofThatTheBackupHasLost(
+      boolean keepsLocations, @TempDir Path copy, @TempDir Path state) throws IOException {
+    PathUtils.copyDirectory(backup, copy);
+    Object[] verification = {
+      "backup", "verify", copy, "--genesis", network.getGenesisFile(), "--state-directory", state
+    };
+    runCommand(verification);
+    Files.delete(findFile(copy, "proofs"));
+    if (!keepsLocations) {
+      PathUtils.deleteDirectory(copy.resolve("configurations"));
+    }
+
+    assertThat(List.of(extendBackup(copy), CommandResult.runCommand(verification)))
+        .allSatisfy(
+            result -> {
+              assertThat(result.errorOutput()).contains("configuration proof");
+              assertThat(result.exitCode()).isEqualTo(1);
+            });
+  }
+
+  @Test
+  void copiesAReplicaThatStartedAfterAFailedRestore(@TempDir Path target) throws IOException {
+    Path replica = network.createReplica("lagos", "lagos-12").getParent();
+    Path data = replica.resolve("data");
+    PathUtils.copyDirectory(backup, data);
+    // The marker of a restore that had copied no proof yet.
+    Files.write(
+        data.resolve("writing"),
+        Frames.encode(0, body -> body.writeLong(0).writeLong(0)).toByteArray());
+    try (FileStorage files = FileStorage.open(data, Runnable::run, Assertions::fail)) {
+      WriteAheadLog log = files.getStorage().log();
+      var _ = log.replay((_, _) -> {});
+      var _ = log.append(new LogRecord.VoteState(new byte[0]));
+      log.sync(() -> {});
+    }
+
+    runCommand("backup", "create", target, "--config", replica);
+
+    assertThat(readProofs(target)).isNotEmpty().hasSameSizeAs(readProofs(backup));
   }
 
   @Test
