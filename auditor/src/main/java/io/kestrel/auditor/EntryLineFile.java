@@ -23,6 +23,9 @@ final class EntryLineFile implements AutoCloseable {
   private final Path file;
   private final FileChannel channel;
 
+  /** Writes at the current end, also after a log rotation has truncated the file. */
+  private final FileChannel appendChannel;
+
   EntryLineFile(Path file) throws IOException {
     this.file = file;
     channel =
@@ -30,6 +33,7 @@ final class EntryLineFile implements AutoCloseable {
             file,
             Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
             PrivateFiles.FILE_PERMISSIONS);
+    appendChannel = FileChannel.open(file, StandardOpenOption.APPEND);
   }
 
   /**
@@ -50,13 +54,24 @@ final class EntryLineFile implements AutoCloseable {
         endOffset == 0
             ? null
             : EntryCursor.parse(line.substring(LINE_PREFIX.length()).split("\"", 2)[0]);
-    channel.truncate(endOffset).position(endOffset);
+    channel.truncate(endOffset);
     return cursor;
   }
 
   void appendLines(String lines) throws IOException {
-    Channels.newOutputStream(channel).write(lines.getBytes(StandardCharsets.UTF_8));
-    channel.force(false);
+    long previousBytes = channel.size();
+    try {
+      Channels.newOutputStream(appendChannel).write(lines.getBytes(StandardCharsets.UTF_8));
+      appendChannel.force(false);
+    } catch (IOException exception) {
+      // After a failed sync the lines stay readable, so the next run would continue after them.
+      try {
+        channel.truncate(previousBytes);
+      } catch (IOException truncation) {
+        exception.addSuppressed(truncation);
+      }
+      throw exception;
+    }
   }
 
   /** Returns the offset after the last newline below {@code endOffset}, or 0. */
@@ -79,6 +94,8 @@ final class EntryLineFile implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    try (channel) {
+      appendChannel.close();
+    }
   }
 }
