@@ -9,6 +9,8 @@
 **Fix.** The listing uses object versions. At a gap, the command names it and exits with 1. It copies every later object, damaged ones too, to segment files beyond the output's snapshot.
 `inspect` and `prepare` [join those](recovery-ignores-stored-entries.md) with other sources block by block, or stop with the gap as evidence. Further options of `extract` would have needed a second way to join sources.
 
+The entries of the last, incomplete request are kept too, in `incomplete-request/`. A disk that has dropped that segment needs them.
+
 **What remains.** An archive that lacks only its last objects looks like an older one.
 
 **Cost.** An object that a liar or an abandoned upload left beyond the end needs `--accept-loss`.

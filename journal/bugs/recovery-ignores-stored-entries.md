@@ -14,4 +14,4 @@ A damaged snapshot or checkpoint counts as absent, with a warning.
 
 **Cost.** A script that passes a lost receipt or a damaged disk to `prepare` needs that option. Entries beyond a log are replayed twice.
 
-**Test.** `DamagedSourceRecoveryTest`, which deletes, truncates and changes each file in turn, and `RecoverCommandTest.preparesOnlyByAnExplicitDecisionIfADiskHasLostItsNewestLogFile`.
+**Test.** `DamagedSourceRecoveryTest`, which deletes, truncates and changes each file in turn, and `RecoverCommandTest.preparesOnlyByAnExplicitDecisionIfADiskHasLostItsLogFiles`.

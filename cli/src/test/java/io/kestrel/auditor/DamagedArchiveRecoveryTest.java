@@ -3,6 +3,7 @@ package io.kestrel.auditor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.CommandResult;
+import io.kestrel.storage.entries.IntactBlockScanner;
 import io.kestrel.storage.entries.SealedSegmentWriter;
 import io.kestrel.storage.entries.SegmentLayout;
 import io.kestrel.support.GenesisFile;
@@ -71,6 +72,26 @@ class DamagedArchiveRecoveryTest {
     assertThat(extractArchive(first).errorOutput()).contains("segment-0", "segment-2");
     assertThat(extractArchive(second).errorOutput()).contains("segment-2");
     assertThat(runRecover("inspect", first + ".extracted", second + ".extracted").output())
+        .contains("any entry from position %d on".formatted(lastRequestEnd));
+  }
+
+  /** The disk has dropped the first two segments, and the archive ends inside a request. */
+  @Test
+  void joinsAnArchiveWithTheEntriesThatFollowItsLastSegment() throws IOException {
+    Path archive = writeArchive("archive");
+    Files.delete(archive.resolve("segment-2.name"));
+    Path entries = Files.createDirectories(directory.resolve("disk/entries"));
+    Files.write(
+        entries.resolve(
+            IntactBlockScanner.formatFileName(SegmentLayout.DEFAULT.getSegmentRange(2))),
+        OBJECTS.get(2));
+
+    assertThat(extractArchive(archive).exitCode()).isZero();
+
+    assertThat(runRecover("inspect", archive + ".extracted").output())
+        .contains("Lost")
+        .doesNotContain("Warning");
+    assertThat(runRecover("inspect", archive + ".extracted", entries.getParent()).output())
         .contains("any entry from position %d on".formatted(lastRequestEnd));
   }
 

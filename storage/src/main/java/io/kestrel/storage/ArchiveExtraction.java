@@ -34,6 +34,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Writes a backup from an archive alone, for a network that has lost every disk and backup. */
 public final class ArchiveExtraction {
+  /** Holds the last segment, whose last entries lack the rest of their request. */
+  static final String REMAINDER_DIRECTORY = "incomplete-request";
+
   private static final int COPY_CHUNK_BYTES = 1 << 20;
 
   private final Genesis genesis;
@@ -92,12 +95,14 @@ public final class ArchiveExtraction {
     new DataLabel(genesis.getNetworkId(), null, null).writeTo(root);
     Snapshot snapshot = writePrefix(root);
     long firstGapIndex = frontier.getSize() >>> scanner.layout().segmentLevel();
+    // Without a gap, only the start of a request follows the snapshot. A disk may have its end.
     List<String> gaps =
-        namesByIndex.ceilingKey(firstGapIndex) == null
-            ? List.of()
-            : copyObjects(
-                size >>> scanner.layout().segmentLevel(),
-                root.openSubdirectory(DirectoryStorage.ENTRIES_DIRECTORY));
+        copyObjects(
+            size >>> scanner.layout().segmentLevel(),
+            root.openSubdirectory(
+                namesByIndex.ceilingKey(firstGapIndex) == null
+                    ? REMAINDER_DIRECTORY
+                    : DirectoryStorage.ENTRIES_DIRECTORY));
     new FileSnapshotStore(root.openSubdirectory(DirectoryStorage.SNAPSHOTS_DIRECTORY))
         .write(snapshot.sequence(), snapshot.toBytes());
     return gaps;

@@ -43,10 +43,10 @@ public final class RecoverySource {
   private final TreeHead snapshotHead;
   private final TreeHead head;
   private final @Nullable SnapshotCertificate certificate;
-  private final ExecutedLog log;
-  private final IntactBlockScanner blocks;
+  private final List<SurvivingEntries.Copy> copies = new ArrayList<>();
   private final long storedEnd;
   private final boolean hasDamagedLog;
+  private final boolean hasLogGap;
   private final List<String> damagedFiles = new ArrayList<>();
   private final List<Certified<Checkpoint>> laterCheckpoints = new ArrayList<>();
   private @Nullable List<ExecutedLog> earlierLogs;
@@ -75,17 +75,27 @@ public final class RecoverySource {
     snapshotSequence = snapshot == null ? -1 : snapshot.sequence();
     snapshotHead = (snapshot == null ? new MerkleFrontier() : snapshot.frontier()).getTreeHead();
     certificate = readCertificates();
-    log = ExecutedLog.executeLog(directory, genesis, snapshot, locks, certifiedHeads);
+    ExecutedLog log = ExecutedLog.executeLog(directory, genesis, snapshot, locks, certifiedHeads);
+    hasLogGap = log.hasGap();
     hasDamagedLog =
         FileStorage.hasLog(directory)
             ? !LogRecovery.scanRecords(
                 openSubdirectory(directory, DirectoryStorage.LOG_DIRECTORY), (_, _) -> {})
             : snapshotSequence > 1 && !scanEpochKeys(directory).isEmpty();
-    blocks =
+    copies.add(log);
+    IntactBlockScanner blocks =
         FileStorage.isDataDirectory(directory)
             ? new IntactBlockScanner(new BadSectorDirectory(FileStorage.openEntries(directory)))
-            : new IntactBlockScanner(new FileSystemDirectory(directory));
-    storedEnd = blocks.findEnd();
+            : null;
+    storedEnd = blocks == null ? 0 : blocks.findEnd();
+    if (blocks != null) {
+      copies.add(blocks::visitEntries);
+    }
+    if (Files.isDirectory(directory.resolve(ArchiveExtraction.REMAINDER_DIRECTORY))) {
+      copies.add(
+          new IntactBlockScanner(openSubdirectory(directory, ArchiveExtraction.REMAINDER_DIRECTORY))
+              ::visitEntries);
+    }
     head = new SurvivingEntries(listCopies()).extendHead(genesis, snapshot, log.head(), storedEnd);
   }
 
@@ -147,7 +157,7 @@ public final class RecoverySource {
 
   /** Returns whether the log lacks records that were synced, or does not continue the snapshot. */
   public boolean hasDamagedLog() {
-    return hasDamagedLog || log.hasGap();
+    return hasDamagedLog || hasLogGap;
   }
 
   /** Returns whether the directory has a log with every record that was synced. */
@@ -205,7 +215,7 @@ public final class RecoverySource {
   }
 
   List<SurvivingEntries.Copy> listCopies() {
-    return List.of(log, blocks::visitEntries);
+    return copies;
   }
 
   /** Visits the entries of {@code range} that the log has before the newest snapshot. */

@@ -216,12 +216,12 @@ class RecoverCommandTest {
   }
 
   @Test
-  void preparesOnlyByAnExplicitDecisionIfADiskHasLostItsNewestLogFile(@TempDir Path directory)
+  void preparesOnlyByAnExplicitDecisionIfADiskHasLostItsLogFiles(@TempDir Path directory)
       throws IOException {
     Path disk = Files.createDirectory(directory.resolve("disk"));
     PathUtils.copyDirectory(old.getFile("late/lagos-1"), disk);
     FileSystemDirectory log = new FileSystemDirectory(disk.resolve("log"));
-    log.delete(log.listFiles(".log").getLast());
+    log.listFiles(".log").forEach(log::delete);
     String warning = "the log of " + disk + " is damaged";
 
     assertThat(inspectSources(disk).output()).contains(warning);
@@ -370,7 +370,7 @@ class RecoverCommandTest {
           .hasMessageContaining("may still commit");
       assertSignerFailurePreventsRecovery();
       NAMES.forEach(old::stopReplica);
-      recoverLedger(old, second, sources);
+      recoverLedger(old, second, (Object[]) sources);
       startReplicas(old);
       submitPayment(old, "after-recovery");
 
@@ -554,10 +554,9 @@ class RecoverCommandTest {
         sources);
   }
 
-  private static void recoverLedger(EmbeddedNetwork previous, EmbeddedNetwork next, Path... sources)
+  static void recoverLedger(EmbeddedNetwork previous, EmbeddedNetwork next, Object... sources)
       throws IOException {
-    assertThat(prepareRecovery(previous, next, (Object[]) sources))
-        .returns(0, CommandResult::exitCode);
+    assertThat(prepareRecovery(previous, next, sources)).returns(0, CommandResult::exitCode);
     Path proposal = next.getFile("recovery/proposal.toml");
     assertFailure(
         CommandResult.runCommand(
