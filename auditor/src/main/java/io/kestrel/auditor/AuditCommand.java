@@ -3,6 +3,7 @@ package io.kestrel.auditor;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.profile.ConnectionOptions;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,14 @@ public final class AuditCommand implements Callable<Integer> {
       output.print(Map.of("report", report), report.formatText());
       return ExitCode.OK;
     } catch (AuditFailure failure) {
-      output.print(Map.of("finding", failure.getFinding()), String.valueOf(failure.getMessage()));
+      Map<String, Object> fields = new LinkedHashMap<>();
+      fields.put("finding", failure.getFinding());
+      fields.put("further_findings", failure.listFurtherFindings());
+      Long checkedSize = failure.findCheckedSize();
+      if (checkedSize != null) {
+        fields.put("checked_size", checkedSize);
+      }
+      output.print(fields, String.valueOf(failure.getMessage()));
       return ExitCode.SOFTWARE;
     }
   }

@@ -8,7 +8,6 @@ import io.kestrel.storage.index.OfflineIndexer;
 import io.kestrel.storage.index.RunLayout;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The keys in the ID runs that earlier audits built. Thread-safe. */
 final class AuditedKeys implements AutoCloseable {
@@ -32,8 +31,8 @@ final class AuditedKeys implements AutoCloseable {
     return findPositions(List.of(key))[0];
   }
 
-  /** Returns the first of the consecutive {@code entries} that records an audited key again. */
-  @Nullable Finding findFirstDuplicate(long firstPosition, List<byte[]> entries) {
+  /** Reports each of the consecutive {@code entries} that records an audited key again. */
+  void reportDuplicates(long firstPosition, List<byte[]> entries, KeyFindings findings) {
     List<TransferKey> keys = new ArrayList<>();
     long[] keyPositions = new long[EntryKeys.MAX_KEY_COUNT * entries.size()];
     for (int index = 0; runs.getSize() > 0 && index < entries.size(); index++) {
@@ -44,11 +43,11 @@ final class AuditedKeys implements AutoCloseable {
     }
     long[] recordedPositions = findPositions(keys);
     for (int index = 0; index < recordedPositions.length; index++) {
-      if (recordedPositions[index] >= 0) {
-        return DuplicateFinder.createFinding(keyPositions[index], recordedPositions[index]);
+      if (TransferIdIndex.hasPosition(recordedPositions[index])) {
+        findings.addFinding(
+            DuplicateFinder.createFinding(keyPositions[index], recordedPositions[index]));
       }
     }
-    return null;
   }
 
   @Override

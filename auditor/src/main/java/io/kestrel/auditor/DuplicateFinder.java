@@ -11,17 +11,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the first key that is recorded twice, or that an entry requires and no earlier one records.
- * The IDs of years do not fit in memory, so they are partitioned by hash into temporary files, each
- * of which does. Not thread-safe.
+ * Finds each key that is recorded twice, or that an entry requires and no earlier one records. The
+ * IDs of years do not fit in memory, so they are partitioned by hash into temporary files, each of
+ * which does. Not thread-safe.
  */
 final class DuplicateFinder implements AutoCloseable {
   /**
@@ -80,13 +77,10 @@ final class DuplicateFinder implements AutoCloseable {
     return new Finding(position, "the bank's transfer ID is also at position=" + recordedPosition);
   }
 
-  @Nullable Finding findFirstDuplicate() {
-    return IntStream.range(0, CONCURRENT_PARTITION_COUNT)
+  void reportFindings(KeyFindings findings) {
+    IntStream.range(0, CONCURRENT_PARTITION_COUNT)
         .parallel()
-        .mapToObj(this::searchPartitions)
-        .flatMap(List::stream)
-        .min(Comparator.comparingLong(Finding::position))
-        .orElse(null);
+        .forEach(firstPartition -> searchPartitions(firstPartition, findings));
   }
 
   @Override
@@ -111,17 +105,12 @@ final class DuplicateFinder implements AutoCloseable {
     }
   }
 
-  private List<Finding> searchPartitions(int firstPartition) {
-    List<Finding> findings = new ArrayList<>();
+  private void searchPartitions(int firstPartition, KeyFindings findings) {
     for (int partition = firstPartition;
         partition < buffers.length;
         partition += CONCURRENT_PARTITION_COUNT) {
-      Finding finding = searchRecords(readPartition(partition));
-      if (finding != null) {
-        findings.add(finding);
-      }
+      searchRecords(readPartition(partition), findings);
     }
-    return findings;
   }
 
   private byte[] readPartition(int partition) {
@@ -143,10 +132,9 @@ final class DuplicateFinder implements AutoCloseable {
   }
 
   /** Inserts the records, in order, in a linear-probing table of their end offsets. */
-  private @Nullable Finding searchRecords(byte[] records) {
+  private void searchRecords(byte[] records, KeyFindings findings) {
     int[] slots = new int[4 * Integer.highestOneBit(records.length / RECORD_BYTES + 1)];
     int mask = slots.length - 1;
-    Finding first = null;
     for (int offset = 0; offset < records.length; offset += RECORD_BYTES) {
       int slot =
           (int) ((hashKey(records, offset) << PARTITION_BITS) >>> Long.numberOfLeadingZeros(mask));
@@ -158,21 +146,18 @@ final class DuplicateFinder implements AutoCloseable {
           slots[slot] == 0 ? Long.MAX_VALUE : BigEndian.getLong(records, slots[slot] - Long.BYTES);
       if (position < 0) {
         if (recordedPosition >= ~position) {
-          first =
-              Finding.selectEarlier(
-                  first,
-                  new Finding(
-                      ~position,
-                      "no earlier entry records the key or the returned total that this entry"
-                          + " names"));
+          findings.addFinding(
+              new Finding(
+                  ~position,
+                  "no earlier entry records the key or the returned total that this entry"
+                      + " names"));
         }
       } else if (slots[slot] == 0) {
         slots[slot] = offset + RECORD_BYTES;
       } else {
-        first = Finding.selectEarlier(first, createFinding(position, recordedPosition));
+        findings.addFinding(createFinding(position, recordedPosition));
       }
     }
-    return first;
   }
 
   private static boolean hasSameKey(byte[] records, int offset, int otherOffset) {

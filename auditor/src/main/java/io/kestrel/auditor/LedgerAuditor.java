@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.ProgressBar;
 import io.kestrel.core.store.PositionRange;
+import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.ledger.EntryReplayer;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.VerificationException;
@@ -62,6 +63,7 @@ final class LedgerAuditor implements AutoCloseable {
   private final DuplicateFinder duplicateFinder;
   private final ReturnChecker returnChecker;
   private final RunChecker runChecker;
+  private final KeyFindings keyFindings = new KeyFindings();
   private final int checkpointCount;
   private final ExecutorService rootThread = Executors.newSingleThreadExecutor();
   private final ExecutorService idThread = Executors.newSingleThreadExecutor();
@@ -174,7 +176,7 @@ final class LedgerAuditor implements AutoCloseable {
       submitChunk();
       if (queuedChunks.size() > MAX_QUEUED_CHUNK_COUNT) {
         if (awaitChunk(queuedChunks.element()) != null) {
-          throw new AuditFailure(requireNonNull(findEarliest()));
+          throw AuditFailure.create(requireNonNull(findEarliest()), keyFindings);
         }
         var _ = queuedChunks.remove();
       }
@@ -183,7 +185,8 @@ final class LedgerAuditor implements AutoCloseable {
 
   /** Returns the failure for a fault at the next position, or for an earlier finding. */
   AuditFailure createFailure(String reason) {
-    return new AuditFailure(requireNonNullElse(findEarliest(), new Finding(size, reason)));
+    return AuditFailure.create(
+        requireNonNullElse(findEarliest(), new Finding(size, reason)), keyFindings);
   }
 
   /** Returns the state after the entries so far. */
@@ -204,9 +207,18 @@ final class LedgerAuditor implements AutoCloseable {
     }
     // A checkpoint gives only a range of positions, so any other finding is more precise.
     Finding finding = findEarliest();
-    finding = finding != null ? finding : rootChecker.findMismatch();
     if (finding != null) {
-      throw new AuditFailure(finding);
+      throw AuditFailure.create(finding, keyFindings);
+    }
+    List<Finding> findings = new ArrayList<>(keyFindings.listFindings());
+    Finding mismatch = rootChecker.findMismatch();
+    if (mismatch != null) {
+      findings.add(mismatch);
+      throw new AuditFailure(findings, /* checkedSize= */ null);
+    }
+    List<AuditReport.CurrencyTotal> totals = sumBalances();
+    if (!findings.isEmpty()) {
+      throw new AuditFailure(findings, size);
     }
     Map<String, Long> countByKind = new LinkedHashMap<>();
     for (EntryKind kind : EntryKind.values()) {
@@ -218,7 +230,7 @@ final class LedgerAuditor implements AutoCloseable {
         countByKind,
         requestCount,
         checkpointCount,
-        sumBalances(),
+        totals,
         ResumedAudit.fromState(previous));
   }
 
@@ -259,11 +271,12 @@ final class LedgerAuditor implements AutoCloseable {
       steps.add(CompletableFuture.runAsync(() -> runChecker.addEntries(entries), runThread));
     }
     Supplier<Optional<Finding>> independentChecks =
-        () ->
-            Optional.ofNullable(
-                Finding.selectEarlier(
-                    verifySignatures(requests).orElse(null),
-                    isIndexed ? null : auditedKeys.findFirstDuplicate(firstPosition, entries)));
+        () -> {
+          if (!isIndexed) {
+            auditedKeys.reportDuplicates(firstPosition, entries, keyFindings);
+          }
+          return verifySignatures(requests);
+        };
     queuedChunks.add(
         CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new))
             .thenCombine(
@@ -278,7 +291,8 @@ final class LedgerAuditor implements AutoCloseable {
       for (Entry entry : decodedEntries) {
         TransferKey duplicateKey =
             entry instanceof TransferEntry transfer ? transfer.findDuplicateKey() : null;
-        if (duplicateKey != null && auditedKeys.findPosition(duplicateKey) < 0) {
+        if (duplicateKey != null
+            && TransferIdIndex.isAbsent(auditedKeys.findPosition(duplicateKey))) {
           duplicateFinder.requireKey(duplicateKey, position);
         }
         returnChecker.addEntry(position++, entry);
@@ -302,7 +316,7 @@ final class LedgerAuditor implements AutoCloseable {
         .findFirst();
   }
 
-  /** Completes the checks of all entries so far. */
+  /** Completes the checks of all entries so far, and returns a finding that is not on keys. */
   private @Nullable Finding findEarliest() {
     submitChunk();
     Finding earliest = null;
@@ -310,8 +324,8 @@ final class LedgerAuditor implements AutoCloseable {
       earliest = Finding.selectEarlier(earliest, awaitChunk(queuedChunks.remove()));
     }
     earliest = Finding.selectEarlier(earliest, returnChecker.findFirstMismatch());
-    earliest = Finding.selectEarlier(earliest, runChecker.findMismatch());
-    return Finding.selectEarlier(earliest, duplicateFinder.findFirstDuplicate());
+    duplicateFinder.reportFindings(keyFindings);
+    return Finding.selectEarlier(earliest, runChecker.findMismatch());
   }
 
   private static @Nullable Finding awaitChunk(CompletableFuture<Optional<Finding>> chunk) {
@@ -340,11 +354,12 @@ final class LedgerAuditor implements AutoCloseable {
                     AuditReport.CurrencyTotal::add));
     for (AuditReport.CurrencyTotal total : totals.values()) {
       if (total.balanceSum().signum() != 0) {
-        throw new AuditFailure(
+        throw AuditFailure.create(
             new Finding(
                 size,
                 "the balances in %s sum to %d, expected 0"
-                    .formatted(total.currency(), total.balanceSum())));
+                    .formatted(total.currency(), total.balanceSum())),
+            keyFindings);
       }
     }
     return List.copyOf(totals.values());

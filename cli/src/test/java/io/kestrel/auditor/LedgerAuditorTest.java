@@ -3,6 +3,7 @@ package io.kestrel.auditor;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.kestrel.protocol.entry.EntryLayout;
 import io.kestrel.protocol.merkle.TreeHead;
@@ -63,12 +64,29 @@ class LedgerAuditorTest {
   }
 
   @Test
+  void namesEachRepeatedTransferIdAndChecksTheRest() throws IOException {
+    sample.addTransfers(50);
+    sample.addRequest(new long[] {7}, SampleLedger.TIMESTAMP_MILLIS);
+    sample.addRequest(new long[] {77, 9}, SampleLedger.TIMESTAMP_MILLIS);
+    assertThat(runFailingAudit().getMessage())
+        .containsSubsequence(
+            "failed at position=51", "position=53", "every other check, up to size=54");
+
+    sample.addRequest(new long[] {78}, SampleLedger.TIMESTAMP_MILLIS - 1);
+    assertThat(runFailingAudit().getMessage())
+        .containsSubsequence("failed at position=51", "position=53", "position=54", "expiryMillis")
+        .doesNotContain("every other check");
+  }
+
+  @Test
   void findsARepeatedTransferIdInTemporaryFiles() throws IOException {
     sample.addTransfers(1000);
     sample.addRequest(new long[] {500, 3}, SampleLedger.TIMESTAMP_MILLIS);
     try (DuplicateFinder finder = new DuplicateFinder(directory, 1)) {
       finder.addEntries(0, sample.entries);
-      assertThat(requireNonNull(finder.findFirstDuplicate()).position()).isEqualTo(1001);
+      KeyFindings findings = new KeyFindings();
+      finder.reportFindings(findings);
+      assertThat(findings.listFindings()).map(Finding::position).containsExactly(1001L, 1002L);
     }
     assertThat(directory).isEmptyDirectory();
   }
@@ -81,7 +99,8 @@ class LedgerAuditorTest {
       PathUtils.cleanDirectory(directory.toFile().listFiles()[0].toPath());
       finder.addEntries(sample.entries.size(), sample.entries);
 
-      assertThatThrownBy(finder::findFirstDuplicate).hasMessageContaining("--temporary-directory");
+      assertThatThrownBy(() -> finder.reportFindings(new KeyFindings()))
+          .hasMessageContaining("--temporary-directory");
     }
   }
 
@@ -123,6 +142,18 @@ class LedgerAuditorTest {
     Finding finding = requireNonNull(findFirstBad(List.of()));
     assertThat(finding.reason()).contains(reason);
     assertThat(finding.position()).isEqualTo(position);
+  }
+
+  private AuditFailure runFailingAudit() throws IOException {
+    try (AuditDirectory files = AuditDirectory.createTemporary(directory);
+        LedgerAuditor auditor = new LedgerAuditor(sample.genesis, List.of(), files, directory)) {
+      return catchThrowableOfType(
+          AuditFailure.class,
+          () -> {
+            sample.entries.forEach(auditor::addEntry);
+            var _ = auditor.finish();
+          });
+    }
   }
 
   private @Nullable Finding findFirstBad(List<TreeHead> checkpoints) throws IOException {
