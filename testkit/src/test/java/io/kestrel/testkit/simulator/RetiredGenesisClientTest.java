@@ -17,6 +17,9 @@ import io.kestrel.testkit.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.kestrel.core.runtime.PinnedConfiguration;
 
 /**
  * A client or a replica that knows only the genesis finds a network that has retired all of those
@@ -79,6 +82,28 @@ class RetiredGenesisClientTest extends MembershipScenario {
         .containsExactly(SUCCESSOR_ID);
   }
 
+  /** The addition is signed in the pinned epoch, or in one that the pin skips. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void pinnedVoterFindsTheSuccessorAfterLosingItsDisk(int laterEpochCount) {
+    startNetwork(4);
+    waitUntilVoting(addMember(FRANKFURT));
+    simulation.runFor(Duration.ofSeconds(5));
+    addSuccessor();
+    simulation.runFor(Duration.ofSeconds(5));
+    for (int index = 0; index < laterEpochCount; index++) {
+      waitUntilVoting(addMember(FRANKFURT));
+    }
+    var pin = PinnedConfiguration.create(simulation.getNewestLedger().getConfiguration(FRANKFURT));
+    retireGenesisRegion();
+    SimulatedReplica wiped = listFollowers(SUCCESSOR_ID).getFirst();
+
+    wiped.setPinnedConfiguration(pin);
+    wiped.restartOnDisk(new SimulatedDisk());
+
+    assertThat(waitUntilVoting(wiped)).isLessThan(TIME_TO_VOTE.multipliedBy(2));
+  }
+
   @Test
   void addsARegionAfterTheLastOneOfTheGenesisIsGone() {
     replaceGenesisRegion();
@@ -91,9 +116,17 @@ class RetiredGenesisClientTest extends MembershipScenario {
 
   private void replaceGenesisRegion() {
     startNetwork(4);
+    addSuccessor();
+    waitUntilVoting(addMember(FRANKFURT));
+    retireGenesisRegion();
+  }
+
+  private void addSuccessor() {
     var _ = simulation.getOperator().addRegion("lagos", 4);
     simulation.getReplicas(SUCCESSOR_ID).forEach(this::waitUntilVoting);
-    waitUntilVoting(addMember(FRANKFURT));
+  }
+
+  private void retireGenesisRegion() {
     var result = simulation.getOperator().retireRegion(FRANKFURT, SUCCESSOR_ID);
     assertThat(simulation.await("the retirement", result, TIMEOUT)).isEqualTo(ResultCode.OK);
     simulation.runFor(Duration.ofSeconds(5));

@@ -99,7 +99,7 @@ public final class SnapshotLocator {
     this.importer = importer;
     this.client = client;
     this.network = network;
-    this.additions = new AdditionFollower(ledger, directory, importer, client, this::requestProofs);
+    this.additions = new AdditionFollower(ledger, directory, importer, client, settings.pinnedConfiguration(), this::requestProofs);
     this.onCertified = onCertified;
   }
 

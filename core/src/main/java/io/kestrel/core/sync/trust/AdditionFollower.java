@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import io.kestrel.core.runtime.PinnedConfiguration;
 
 /**
  * Learns of clusters that were added beyond this replica's ledger, from the proofs of their {@link
@@ -41,6 +42,7 @@ public final class AdditionFollower {
   private final ProofImporter importer;
   private final SyncClient client;
   private final BiConsumer<PublicKey, Integer> proofRequester;
+  private final SkippedProofFetcher skippedProofs;
   private final Map<Integer, Configuration> firstConfigurations = new TreeMap<>();
   private final Set<PublicKey> pendingPeers = new HashSet<>();
 
@@ -58,12 +60,14 @@ public final class AdditionFollower {
       PeerDirectory directory,
       ProofImporter importer,
       SyncClient client,
+      @Nullable PinnedConfiguration pin,
       BiConsumer<PublicKey, Integer> proofRequester) {
     this.ledger = ledger;
     this.directory = directory;
     this.importer = importer;
     this.client = client;
     this.proofRequester = proofRequester;
+    this.skippedProofs = new SkippedProofFetcher(pin, importer, client);
   }
 
   public void startFromBackup(LedgerSnapshot backupState) {
@@ -95,6 +99,7 @@ public final class AdditionFollower {
     }
   }
 
+  /** {@code maxPageCount} limits only the pages whose cluster stays untrusted. */
   private void requestPage(PublicKey peer, int firstClusterId, int maxPageCount) {
     if (maxPageCount == 0
         || firstClusterId > RegionOperation.MAX_CLUSTER_ID
@@ -114,7 +119,9 @@ public final class AdditionFollower {
           if (outcome instanceof RequestOutcome.Verified<Page> verified) {
             applyPage(peer, verified.value());
             int addedId = verified.value().claims().getFirst().getAddedClusterId();
-            requestPage(peer, Math.max(addedId, firstClusterId) + 1, maxPageCount - 1);
+            boolean isUseful = addedId >= firstClusterId && isKnown(addedId);
+            requestPage(
+                peer, Math.max(addedId, firstClusterId) + 1, maxPageCount - (isUseful ? 0 : 1));
           }
         });
   }
@@ -148,8 +155,18 @@ public final class AdditionFollower {
         proofRequester.accept(peer, claim.getAddedClusterId());
       } else if (trustedIds.contains(claim.clusterId())) {
         proofRequester.accept(peer, claim.clusterId());
+        skippedProofs.fetchProofs(
+            peer,
+            getBaseConfiguration(claim.clusterId()),
+            claim.epoch(),
+            () -> !isKnown(claim.getAddedClusterId()));
       }
     }
+  }
+
+  private boolean isKnown(int clusterId) {
+    return firstConfigurations.containsKey(clusterId)
+        || findExecutedConfiguration(clusterId) != null;
   }
 
   private void addCluster(Configuration first) {
