@@ -24,6 +24,9 @@ public final class WriteAvailability {
   /** Covers a change of coordinator after its timeout, so healthy regions refuse nothing in one. */
   private static final long COORDINATOR_CHANGE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_350);
 
+  /** Batches that were in flight when a link was cut arrive up to this much later. */
+  private static final long IN_FLIGHT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   /** A request that waits for longer expires anyway. */
   private static final long MAX_QUORUM_DELAY_NANOS = TimeUnit.SECONDS.toNanos(7);
 
@@ -94,7 +97,8 @@ public final class WriteAvailability {
     // Ordering a batch takes two further agreements: the cut's and its acceptance's.
     long unorderedNanos = getUnorderedNanos() - Math.min(2 * delayNanos, MAX_QUORUM_DELAY_NANOS);
     if (unorderedNanos > unorderedTimeoutNanos
-        || (unorderedNanos > quorumTimeoutNanos && isCutOff(chain))) {
+        || (getUnorderedNanos() > quorumTimeoutNanos
+            && isCutOff(chain, /* allowsLateImports= */ unorderedNanos <= quorumTimeoutNanos))) {
       return Refusal.create(
           RefusalCode.NOT_ORDERED,
           "clusterId=%d is at height=%d, but a majority of clusters has ordered only height=%d",
@@ -124,8 +128,11 @@ public final class WriteAvailability {
     return executor.getUnexecutedNanos();
   }
 
-  /** Returns whether no majority of clusters is known to import the own chain's batches in time. */
-  private boolean isCutOff(Chain own) {
+  /**
+   * Returns whether no majority of clusters is known to import the own chain's batches in time. The
+   * extra delay explains imports that are late, but not imports that have stopped.
+   */
+  private boolean isCutOff(Chain own, boolean allowsLateImports) {
     Topology topology = ledger.getTopology();
     int importerCount = 1;
     for (int clusterId : topology.clusterIds()) {
@@ -133,12 +140,41 @@ public final class WriteAvailability {
       if (other != null && clusterId != own.getClusterId()) {
         long nextHeight = other.getTip().header().imports().getHeight(own.getClusterId()) + 1;
         if (nextHeight > own.getBaseHeight()
-            && getAgeNanos(own, nextHeight) <= quorumTimeoutNanos) {
+            && (getAgeNanos(own, nextHeight) <= quorumTimeoutNanos
+                || (allowsLateImports && isImporting(other, own.getClusterId())))) {
           importerCount++;
         }
       }
     }
     return importerCount < MergeRules.getMajoritySize(topology);
+  }
+
+  /** Returns whether a recent batch of {@code other} has imported more of {@code clusterId}. */
+  private boolean isImporting(Chain other, int clusterId) {
+    // A cluster with slow disks certifies its batches seconds apart.
+    long timeoutNanos = Math.max(quorumTimeoutNanos - IN_FLIGHT_NANOS, 2 * getBatchGapNanos(other));
+    long importedHeight = other.getTip().header().imports().getHeight(clusterId);
+    for (long height = other.getHeight();
+        height > other.getBaseHeight() && getAgeNanos(other, height) <= timeoutNanos;
+        height--) {
+      if (other.getHeader(height - 1).imports().getHeight(clusterId) < importedHeight) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the shorter of the last two gaps between batches, since one may span an outage. */
+  private static long getBatchGapNanos(Chain chain) {
+    long height = chain.getHeight();
+    if (height - 2 < chain.getBaseHeight()) {
+      return 0;
+    }
+    long middleMillis = chain.getHeader(height - 1).timestampMillis();
+    return TimeUnit.MILLISECONDS.toNanos(
+        Math.min(
+            chain.getHeader(height).timestampMillis() - middleMillis,
+            middleMillis - chain.getHeader(height - 2).timestampMillis()));
   }
 
   /** Returns the time since the batch at {@code height} arrived, or 0 if it is not held. */

@@ -7,6 +7,7 @@ import io.kestrel.core.acceptance.AcceptanceCollector;
 import io.kestrel.core.acceptance.AcceptanceGate;
 import io.kestrel.core.acceptance.AcceptanceVoter;
 import io.kestrel.core.chain.BatchFetcher;
+import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.exchange.BatchExchange;
@@ -299,8 +300,14 @@ final class Ordering {
         state.log.getVoteState());
   }
 
+  /** Nothing explains the silence of a cluster in which no quorum responds. */
   private long getQuorumDelayNanos() {
-    return agreement.getQuorumDelayNanos() + pacer.getExtraDelayNanos();
+    Chain own = state.chains.findOwnChain();
+    boolean hasQuorum =
+        own != null
+            && state.directory.countResponsiveVoters(own.getConfiguration())
+                >= own.getConfiguration().getQuorumSize();
+    return agreement.getQuorumDelayNanos() + (hasQuorum ? pacer.getExtraDelayNanos() : 0);
   }
 
   private @Nullable PublicKey findLeader() {

@@ -7,6 +7,7 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Signer;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.SigningContext;
@@ -17,9 +18,8 @@ import io.kestrel.testkit.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
-import io.kestrel.core.runtime.PinnedConfiguration;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A client or a replica that knows only the genesis finds a network that has retired all of those

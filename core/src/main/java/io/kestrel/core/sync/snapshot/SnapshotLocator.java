@@ -99,7 +99,14 @@ public final class SnapshotLocator {
     this.importer = importer;
     this.client = client;
     this.network = network;
-    this.additions = new AdditionFollower(ledger, directory, importer, client, settings.pinnedConfiguration(), this::requestProofs);
+    this.additions =
+        new AdditionFollower(
+            ledger,
+            directory,
+            importer,
+            client,
+            settings.pinnedConfiguration(),
+            this::requestProofs);
     this.onCertified = onCertified;
   }
 

@@ -2,6 +2,7 @@ package io.kestrel.core.sync.trust;
 
 import io.kestrel.core.chain.Peer;
 import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.request.RequestOutcome;
@@ -27,7 +28,6 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import io.kestrel.core.runtime.PinnedConfiguration;
 
 /**
  * Learns of clusters that were added beyond this replica's ledger, from the proofs of their {@link
