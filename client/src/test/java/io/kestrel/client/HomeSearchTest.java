@@ -3,6 +3,7 @@ package io.kestrel.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.scripted.ScriptedCluster;
+import io.kestrel.client.scripted.ScriptedNetwork;
 import io.kestrel.client.scripted.ScriptedReplica;
 import io.kestrel.protocol.api.AdditionProofs;
 import io.kestrel.protocol.api.ErrorCode;
@@ -75,12 +76,13 @@ class HomeSearchTest extends ScriptedTestBase {
     assertSavedIn(2, createBuilder().seedAddresses(List.of(seed.getMember().apiAddress())));
   }
 
-  @Test
-  void findsAnAddedSuccessorAfterEveryKnownRegionWasRetired() {
+  @ParameterizedTest
+  @EnumSource
+  void findsAnAddedSuccessorAfterEveryKnownRegionWasRetired(Outage outage) {
     network = createNetwork(4);
     ScriptedReplica seed = network.addCluster("new-region").getVoters().get(0);
     network.retireCluster(0, 1);
-    startOutage(0, Outage.CRASHED);
+    startOutage(0, outage);
 
     assertSavedIn(1, createBuilder().seedAddresses(List.of(seed.getMember().apiAddress())));
   }
@@ -112,6 +114,79 @@ class HomeSearchTest extends ScriptedTestBase {
         4,
         RegionConnection.builder(network.getGenesis(), "new-region")
             .seedAddresses(List.of(seed.getMember().apiAddress())));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void paysAndExportsInAnAddedRegionWhileEveryKnownRegionIsUnavailable(Outage outage) {
+    network = createNetwork(4);
+    network.addCluster("first-added");
+    ScriptedReplica seed = network.addCluster("second-added").getVoters().get(0);
+    startOutage(0, outage);
+    BankClient bank =
+        openBank(
+            RegionConnection.builder(network.getGenesis(), "first-added")
+                .seedAddresses(List.of(seed.getMember().apiAddress())));
+
+    TransferReceipt receipt = assertSaved(bank.submit(createTransfer(1)), TIMEOUT);
+
+    assertThat(receipt.getCheckpoint().clusterId()).isEqualTo(1);
+    assertThat(await(bank.exportReceipt(receipt)).receipt()).isEqualTo(receipt.getProof());
+  }
+
+  @Test
+  void followsTwentyAdditionsBackToTheGenesis() {
+    network = createNetwork(4);
+    for (int clusterId = 0; clusterId < 20; clusterId++) {
+      network.addCluster("added-" + clusterId);
+      network.retireCluster(clusterId, clusterId + 1);
+      startOutage(clusterId, Outage.CRASHED);
+    }
+
+    assertSavedIn(20, createBuilderWithSeeds(network.getCluster(20).getVoters().get(0)));
+  }
+
+  @Test
+  void refusesInTimeAlthoughASeedRepeatsProofsThatLeadNowhere() {
+    network = createNetwork(4);
+    replaceAllVoters(0);
+    ScriptedCluster added = network.addCluster("new-region");
+    AdditionProofs.Builder forged =
+        AdditionProofs.newBuilder().addProofs(getHome().signAddition(added.getConfiguration(), 1));
+    ScriptedReplica liar = added.getVoters().get(0);
+    liar.overrideCalls(
+        call ->
+            call.hasGetAdditionProofs()
+                ? ServerFrame.newBuilder().setAdditionProofs(forged).build()
+                : null);
+    replaceAllVoters(0);
+    startOutage(0, Outage.CRASHED);
+    network.retireCluster(0, 1);
+
+    assertRefused(
+        openBank(createBuilderWithSeeds(liar)).submit(createTransfer(1)),
+        ErrorCode.UNREACHABLE,
+        TIMEOUT);
+  }
+
+  /** The scripted voters go on claiming and proving the earlier network's entry. */
+  @Test
+  void appliesNoRetirementFromBeforeARecovery() {
+    network =
+        new ScriptedNetwork(
+            scheduler,
+            /* hasOnlyMigratedBanks= */ true,
+            index -> "replica-" + index + ":7000",
+            4,
+            4);
+    network.retireCluster(0, 1);
+    network.recoverNetwork();
+
+    Outcome outcome =
+        await(openBank(createBuilder()).submit(createTransfer(1)), Duration.ofMinutes(1));
+
+    assertThat(outcome).isInstanceOf(Outcome.Refused.class);
+    assertThat(events).doesNotContain("topology_verified", "home_moved");
   }
 
   @Test

@@ -123,7 +123,7 @@ public final class ConnectionCore {
         new Router(
             environment,
             trustedState,
-            genesis.getConfigurations(),
+            genesis,
             regionName,
             seedAddresses,
             runtime.workerExecutor(),

@@ -21,11 +21,14 @@ import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisCluster;
 import io.kestrel.protocol.genesis.GenesisVoter;
 import io.kestrel.protocol.genesis.OperatorSet;
+import io.kestrel.protocol.genesis.Recovery;
+import io.kestrel.protocol.genesis.RecoverySignatures;
 import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Voter;
 import io.kestrel.protocol.merkle.MerkleProof;
+import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.ProvenRange;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -53,8 +56,8 @@ public final class ScriptedNetwork implements FrameTransport {
   private final List<ScriptedCluster> clusters = new ArrayList<>();
   private final Map<String, ScriptedReplica> replicasByAddress = new LinkedHashMap<>();
   private final Map<List<Integer>, Signer> bankSigners = new ConcurrentHashMap<>();
-  private final Genesis genesis;
-  private final SigningContext signing;
+  private Genesis genesis;
+  private SigningContext signing;
   private ScriptedLedger ledger = new ScriptedLedger();
 
   private long downlinkNanosPerByte;
@@ -118,6 +121,25 @@ public final class ScriptedNetwork implements FrameTransport {
 
   public ScriptedLedger getLedger() {
     return ledger;
+  }
+
+  /** Continues the ledger in a recovered network, which has the regions of the genesis. */
+  public void recoverNetwork() {
+    PrivateKey operatorKey = PrivateKey.generate(random);
+    Genesis unsigned =
+        genesis.withRecovery(
+            new Recovery(
+                new TreeHead(ledger.getSize(), genesis.getNetworkId()),
+                genesis,
+                genesis.getNetworkId(),
+                IntStream.range(0, clusters.size())
+                    .mapToObj(clusterId -> new Recovery.Successor("region-" + clusterId, 0))
+                    .toList(),
+                new OperatorSet(1, List.of(Ed25519.INSTANCE.derivePublicKey(operatorKey))),
+                List.of(),
+                ledger.getSize()));
+    genesis = RecoverySignatures.addSignature(Ed25519.INSTANCE, unsigned, operatorKey);
+    signing = new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId());
   }
 
   /** Makes all replicas start another history, which takes more than f liars. */

@@ -181,6 +181,11 @@ public final class Genesis implements Encodable {
         : this;
   }
 
+  /** Returns whether this network, and none that it continues, orders {@code position}. */
+  public boolean isOwnPosition(long position) {
+    return recovery == null || position >= recovery.prefix().size();
+  }
+
   /** Returns the geneses from the first one to this one. Each but the first has a recovery. */
   public List<Genesis> listLineage() {
     List<Genesis> lineage =

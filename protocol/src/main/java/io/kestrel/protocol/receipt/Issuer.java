@@ -62,6 +62,7 @@ public record Issuer(String regionName, Configuration configuration, @Nullable I
     }
     Issuer addedBy = addition == null ? null : additionVerifier.apply(addition);
     return Optional.ofNullable(addition)
+        .filter(file -> genesis.isOwnPosition(file.receipt().range().firstPosition()))
         .flatMap(file -> file.receipt().findAddition(clusterId))
         .map(added -> new Issuer(added.name(), added.configuration(), addedBy))
         .orElseThrow(

@@ -7,6 +7,7 @@ import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.ReplicaState;
+import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.Configuration;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,7 +85,7 @@ public final class Router {
   public Router(
       SessionEnvironment environment,
       TrustedState trustedState,
-      List<Configuration> genesisConfigurations,
+      Genesis genesis,
       String regionName,
       List<String> seedAddresses,
       Executor workerExecutor,
@@ -101,7 +102,7 @@ public final class Router {
             this::onConfigurationAdvanced);
     this.topologyFollower =
         new TopologyFollower(
-            environment, trustedState, this::findTopologySession, this::updateHome);
+            environment, trustedState, genesis, this::findTopologySession, this::updateHome);
     this.bankHomes = new BankHomes(environment, trustedState, this::reportChange);
     this.seeds = new SeedLinks(environment, seedAddresses);
     this.successorSearch =
@@ -109,8 +110,9 @@ public final class Router {
             environment,
             trustedState,
             seeds,
-            genesisConfigurations,
+            genesis,
             configurationFollower,
+            () -> listSessions().stream().allMatch(ClusterSession::isUnavailable),
             this::onSuccessorProgress);
   }
 
@@ -231,19 +233,17 @@ public final class Router {
     if (home != null) {
       return isRefusing(home) && !isLocatingHome() ? home.describeOutage() : null;
     }
-    if (isSearchingRegions()) {
+    if (isLocatingHome()) {
       return null;
     }
-    if (fallback != null && fallback.isReadable() && !topologyFollower.isBehind(fallback)) {
+    if (fallback != null && fallback.isWritable() && !topologyFollower.isBehind(fallback)) {
       return Failures.create(
           ErrorCode.NOT_FOUND,
           "region=%s, expected one of %s"
               .formatted(
                   regionName, listActiveClusters().stream().map(ClusterRecord::name).toList()));
     }
-    return fallback != null && isRefusing(fallback) && !isLocatingHome()
-        ? fallback.describeOutage()
-        : null;
+    return fallback != null && isRefusing(fallback) ? fallback.describeOutage() : null;
   }
 
   /**
@@ -342,7 +342,7 @@ public final class Router {
     ClusterSession needsSeeds = null;
     for (ClusterSession session : listSessions()) {
       // Its known voters may all be gone, and then only other replicas can name the new ones.
-      if (!session.isConfirmed() || session.isUnavailable()) {
+      if (!session.isConfirmed() || session.isUnavailable() || startsWithoutQuorum(session)) {
         // A start that needs no seed should not pay for their handshakes.
         if (needsSeeds == null
             && (session.lacksLiveQuorum()
@@ -368,6 +368,15 @@ public final class Router {
       listActiveClusters().forEach(this::refreshIfBehind);
     }
     reportChange();
+  }
+
+  /**
+   * Such a cluster may have missed a change of topology, which a seed proves before any refusal.
+   */
+  private boolean startsWithoutQuorum(ClusterSession session) {
+    return tick - searchStartTick < SEARCH_TICK_COUNT
+        && !session.isWritable()
+        && session.lacksLiveQuorum();
   }
 
   /** Asks only the replicas whose state does not rule out that they have a newer configuration. */

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.kestrel.client.state.ClusterRecord;
 import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.VerificationException;
-import io.kestrel.protocol.api.CallRange;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
@@ -13,26 +12,25 @@ import io.kestrel.protocol.api.GetConfigurationProofs;
 import io.kestrel.protocol.api.GetTopologyProof;
 import io.kestrel.protocol.api.ProvenEntries;
 import io.kestrel.protocol.api.ServerFrame;
-import io.kestrel.protocol.entry.Entry;
-import io.kestrel.protocol.entry.TopologyEntry;
+import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.Configuration;
-import io.kestrel.protocol.merkle.ParentHashCache;
 import io.kestrel.protocol.receipt.AdditionStatement;
 import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.receipt.Statement;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One seed's attempt to prove that every known cluster is retired.
+ * One seed's attempt to prove the changes of topology without an answer of a known cluster.
  *
  * <ol>
  *   <li>The seed gives the changes of topology, under a checkpoint of its own, unknown cluster.
@@ -41,51 +39,59 @@ import org.jspecify.annotations.Nullable;
  *       checkpoint's.
  * </ol>
  *
- * <p>While a known cluster remains, the attempt changes nothing: that cluster's receipt of an
- * addition gives receipt files that every release verifies.
+ * <p>While a known cluster may still answer, the attempt changes nothing: that cluster's receipt of
+ * an addition gives receipt files that every release verifies.
  */
 final class SuccessorProof implements CallListener {
   private static final int CALL_TICK_COUNT = 20;
-  private static final int MAX_ADDITION_COUNT = 16;
 
-  private record Change(TopologyEntry entry, Receipt receipt) {}
+  /** Limits step 2, in which nothing is verified yet. */
+  private static final int MAX_UNPROVED_TICK_COUNT = 320;
 
   private final SessionEnvironment environment;
   private final TrustedState trustedState;
-  private final List<Configuration> genesisConfigurations;
+  private final Genesis genesis;
   private final ReplicaLink link;
   private final ConfigurationFollower configurations;
-  private final Runnable progressListener;
-  private final List<Change> changes = new ArrayList<>();
+  private final BooleanSupplier areKnownClustersUnavailable;
+  private final Consumer<Configuration> onProved;
+
+  /** The clusters that {@link #changes} adds, and whose proofs have not been requested. */
+  private final Set<Integer> addedIds = new HashSet<>();
+
+  private List<TopologyChange> changes = List.of();
   private CompletableFuture<ServerFrame> reply = new CompletableFuture<>();
   private long callId;
   private int callTickCount;
-  private int additionCount;
+  private int tickCount;
   private boolean isFinished;
 
-  /** {@code progressListener} runs after each verified page, and after the topology has changed. */
+  /** {@code onProved} receives the configuration to which each verified page or addition leads. */
   SuccessorProof(
       SessionEnvironment environment,
       TrustedState trustedState,
-      List<Configuration> genesisConfigurations,
+      Genesis genesis,
       ReplicaLink link,
       ConfigurationFollower configurations,
-      Runnable progressListener) {
+      BooleanSupplier areKnownClustersUnavailable,
+      Consumer<Configuration> onProved) {
     this.environment = environment;
     this.trustedState = trustedState;
-    this.genesisConfigurations = genesisConfigurations;
+    this.genesis = genesis;
     this.link = link;
     this.configurations = configurations;
-    this.progressListener = progressListener;
+    this.areKnownClustersUnavailable = areKnownClustersUnavailable;
+    this.onProved = onProved;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  void start() {
+  void start(Runnable onApplied) {
     GetTopologyProof.Builder call =
         GetTopologyProof.newBuilder().setFirstNetworkEpoch(getNetworkEpoch());
     sendCall(ClientFrame.newBuilder().setGetTopologyProof(call))
         .thenCompose(frame -> verifyChanges(frame.getEntries()))
         .thenAccept(this::applyChanges)
+        .thenRun(onApplied)
         .whenComplete(
             (ignored, failure) -> {
               isFinished = true;
@@ -100,6 +106,7 @@ final class SuccessorProof implements CallListener {
   }
 
   void onTick() {
+    tickCount++;
     if (++callTickCount >= CALL_TICK_COUNT && !reply.isDone()) {
       link.cancelCall(callId);
       onFailure(Failures.create(ErrorCode.DEADLINE_EXCEEDED, "the seed has not answered"));
@@ -127,20 +134,19 @@ final class SuccessorProof implements CallListener {
   private CompletableFuture<Configuration> verifyChanges(ProvenEntries entries) {
     Certified<Checkpoint> checkpoint =
         FrameBytes.decode(entries.getCheckpoint(), Checkpoint::decodeCertified);
+    changes = TopologyChange.listChanges(genesis, checkpoint, entries, getNetworkEpoch());
+    if (changes.isEmpty()) {
+      throw new VerificationException("no entry ends networkEpoch=" + getNetworkEpoch());
+    }
     Set<Integer> retiredIds = new HashSet<>();
-    for (CallRange callRange : entries.getRangesList()) {
-      Receipt receipt =
-          CheckpointVerifier.verifyRange(checkpoint, callRange, new ParentHashCache());
-      for (byte[] bytes : receipt.range().entries()) {
-        if (Entry.fromBytes(bytes) instanceof TopologyEntry entry
-            && entry.topology().networkEpoch() == getNetworkEpoch() + changes.size() + 1) {
-          changes.add(new Change(entry, receipt));
-          entry.retirements().forEach(retirement -> retiredIds.add(retirement.clusterId()));
-        }
-      }
+    for (TopologyChange change : changes) {
+      change.entry().retirements().forEach(retirement -> retiredIds.add(retirement.clusterId()));
+      change.entry().additions().forEach(added -> addedIds.add(added.configuration().clusterId()));
     }
     for (ClusterRecord cluster : trustedState.getState().clusters()) {
-      if (!cluster.isRetired() && !retiredIds.contains(cluster.getClusterId())) {
+      if (!cluster.isRetired()
+          && !retiredIds.contains(cluster.getClusterId())
+          && !areKnownClustersUnavailable.getAsBoolean()) {
         throw new VerificationException("no entry retires clusterId=" + cluster.getClusterId());
       }
     }
@@ -148,14 +154,8 @@ final class SuccessorProof implements CallListener {
   }
 
   private void applyChanges(Configuration signer) {
-    for (Change change : changes) {
-      if (change.entry().topology().networkEpoch() == getNetworkEpoch() + 1) {
-        trustedState.applyTopologyChange(change.entry(), change.receipt());
-        environment.diagnostics().recordEvent("topology_verified", "%s", change.entry().topology());
-      }
-    }
+    changes.forEach(change -> change.applyChange(trustedState, environment));
     trustedState.advanceConfiguration(signer);
-    progressListener.run();
   }
 
   /** Completes with the verified configuration that has signed {@code certified}. */
@@ -183,8 +183,8 @@ final class SuccessorProof implements CallListener {
     if (cluster.configuration().epoch() <= statement.epoch()) {
       return cluster.configuration();
     }
-    if (clusterId < genesisConfigurations.size()) {
-      return genesisConfigurations.get(clusterId);
+    if (clusterId < genesis.getConfigurations().size()) {
+      return genesis.getConfigurations().get(clusterId);
     }
     Receipt addition = cluster.additionReceipt();
     return addition == null ? null : addition.findAddition(clusterId).orElseThrow().configuration();
@@ -192,7 +192,7 @@ final class SuccessorProof implements CallListener {
 
   /** Completes with the cluster's verified first configuration. */
   private CompletableFuture<Configuration> verifyAddition(int clusterId) {
-    if (++additionCount > MAX_ADDITION_COUNT || isKnown(clusterId)) {
+    if (tickCount > MAX_UNPROVED_TICK_COUNT || isKnown(clusterId) || !addedIds.remove(clusterId)) {
       throw new VerificationException("no trusted cluster leads to clusterId=" + clusterId);
     }
     GetAdditionProofs.Builder call = GetAdditionProofs.newBuilder().setClusterId(clusterId);
@@ -200,7 +200,8 @@ final class SuccessorProof implements CallListener {
         .thenApply(frame -> selectAddition(frame.getAdditionProofs().getProofsList(), clusterId))
         .thenCompose(
             proof ->
-                verifyStatement(proof).thenApply(signer -> proof.statement().firstConfiguration()));
+                verifyStatement(proof).thenApply(signer -> proof.statement().firstConfiguration()))
+        .thenApply(this::reportProved);
   }
 
   /** Prefers a trusted signer to an unknown one, whose own addition needs a proof. */
@@ -238,11 +239,13 @@ final class SuccessorProof implements CallListener {
               int count = (int) Math.min(page.size(), lastEpoch - first.epoch());
               return configurations.verifyPage(page.subList(0, count), first);
             })
-        .thenCompose(
-            next -> {
-              progressListener.run();
-              return followProofs(next, lastEpoch);
-            });
+        .thenApply(this::reportProved)
+        .thenCompose(next -> followProofs(next, lastEpoch));
+  }
+
+  private Configuration reportProved(Configuration configuration) {
+    onProved.accept(configuration);
+    return configuration;
   }
 
   private boolean isKnown(int clusterId) {

@@ -2,13 +2,17 @@ package io.kestrel.client.internal.session;
 
 import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.api.ReplicaState;
+import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.Configuration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the network after every cluster that the client knows has been retired. The seeds that
- * claim a later network epoch are asked round-robin for a {@link SuccessorProof}.
+ * Finds the network while every cluster that the client knows is retired or unavailable. The seeds
+ * that claim a later network epoch are asked round-robin for a {@link SuccessorProof}.
  */
 final class SuccessorSearch {
   private static final int RETRY_TICK_COUNT = 5;
@@ -16,9 +20,14 @@ final class SuccessorSearch {
   private final SessionEnvironment environment;
   private final TrustedState trustedState;
   private final SeedLinks seeds;
-  private final List<Configuration> genesisConfigurations;
+  private final Genesis genesis;
   private final ConfigurationFollower configurations;
+  private final BooleanSupplier areKnownClustersUnavailable;
   private final Runnable progressListener;
+
+  /** By cluster ID, over all attempts. A seed that repeats proofs makes no progress. */
+  private final Map<Integer, Long> provedEpochs = new HashMap<>();
+
   private @Nullable SuccessorProof proof;
   private int idleTickCount = RETRY_TICK_COUNT;
   private int seedIndex;
@@ -27,14 +36,16 @@ final class SuccessorSearch {
       SessionEnvironment environment,
       TrustedState trustedState,
       SeedLinks seeds,
-      List<Configuration> genesisConfigurations,
+      Genesis genesis,
       ConfigurationFollower configurations,
+      BooleanSupplier areKnownClustersUnavailable,
       Runnable progressListener) {
     this.environment = environment;
     this.trustedState = trustedState;
     this.seeds = seeds;
-    this.genesisConfigurations = genesisConfigurations;
+    this.genesis = genesis;
     this.configurations = configurations;
+    this.areKnownClustersUnavailable = areKnownClustersUnavailable;
     this.progressListener = progressListener;
   }
 
@@ -57,11 +68,19 @@ final class SuccessorSearch {
         new SuccessorProof(
             environment,
             trustedState,
-            genesisConfigurations,
+            genesis,
             candidates.get(Math.floorMod(seedIndex++, candidates.size())),
             configurations,
-            progressListener);
-    proof.start();
+            areKnownClustersUnavailable,
+            this::recordProved);
+    proof.start(progressListener);
+  }
+
+  private void recordProved(Configuration configuration) {
+    if (configuration.epoch() > provedEpochs.getOrDefault(configuration.clusterId(), -1L)) {
+      provedEpochs.put(configuration.clusterId(), configuration.epoch());
+      progressListener.run();
+    }
   }
 
   private List<ReplicaLink> listCandidates() {

@@ -1,18 +1,14 @@
 package io.kestrel.client.internal.session;
 
 import io.kestrel.client.state.TrustedState;
-import io.kestrel.protocol.api.CallRange;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.GetTopologyProof;
 import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.api.ServerFrame;
-import io.kestrel.protocol.entry.Entry;
-import io.kestrel.protocol.entry.TopologyEntry;
-import io.kestrel.protocol.merkle.ParentHashCache;
+import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
-import io.kestrel.protocol.receipt.Receipt;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class TopologyFollower implements FailoverCall.Exchange<Boolean> {
   private final SessionEnvironment environment;
   private final TrustedState trustedState;
+  private final Genesis genesis;
   private final Supplier<@Nullable ClusterSession> route;
   private final Runnable changeListener;
   private boolean isFetching;
@@ -29,10 +26,12 @@ final class TopologyFollower implements FailoverCall.Exchange<Boolean> {
   TopologyFollower(
       SessionEnvironment environment,
       TrustedState trustedState,
+      Genesis genesis,
       Supplier<@Nullable ClusterSession> route,
       Runnable changeListener) {
     this.environment = environment;
     this.trustedState = trustedState;
+    this.genesis = genesis;
     this.route = route;
     this.changeListener = changeListener;
   }
@@ -73,17 +72,8 @@ final class TopologyFollower implements FailoverCall.Exchange<Boolean> {
   public Boolean verifyReply(ClusterSession session, ServerFrame reply) {
     int firstNetworkEpoch = getNetworkEpoch();
     Certified<Checkpoint> checkpoint = session.verifyCheckpoint(reply.getEntries().getCheckpoint());
-    for (CallRange callRange : reply.getEntries().getRangesList()) {
-      Receipt receipt =
-          CheckpointVerifier.verifyRange(checkpoint, callRange, new ParentHashCache());
-      for (byte[] bytes : receipt.range().entries()) {
-        if (Entry.fromBytes(bytes) instanceof TopologyEntry entry
-            && entry.topology().networkEpoch() == getNetworkEpoch() + 1) {
-          trustedState.applyTopologyChange(entry, receipt);
-          environment.diagnostics().recordEvent("topology_verified", "%s", entry.topology());
-        }
-      }
-    }
+    TopologyChange.listChanges(genesis, checkpoint, reply.getEntries(), firstNetworkEpoch)
+        .forEach(change -> change.applyChange(trustedState, environment));
     if (getNetworkEpoch() == firstNetworkEpoch) {
       throw new CallFailedException(
           ErrorCode.BEHIND, "reply lacks the entry that ends networkEpoch=" + firstNetworkEpoch);
