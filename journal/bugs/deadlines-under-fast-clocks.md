@@ -22,7 +22,7 @@ for a deadline between the network time plus 2 s and the batch's time.
 
 A leader that has just started or resumed knows no quorum of clocks, and dates its batch just after the parent. Such a batch now holds no request.
 
-**Limit.** The home's chain time must advance with an outage. It does not while its clocks are behind its chain, and a lying leader can date a batch up to 10 s early.
+**Limit.** The home's chain time must advance with an outage. It does not while its clocks are behind its chain, and a lying leader can date a batch up to 10 s early. See [the later fix](late-commit-succeeds.md).
 
 **Tests.** `SettlementTest.commitAfterTheDeadlineFailsAfterAnOutageOfAllRegions` and `commitBeforeTheDeadlineSucceedsInARegionWithFastClocks`.
 A first version of the former submitted after the outage, and passed without the fix: the SDK sends nothing until its home orders again.

@@ -61,10 +61,14 @@ public record ClockLeads(List<Lead> leads) implements Encodable {
     return new ClockLeads(nextLeads);
   }
 
-  /** Returns the latest real time at which the batch of {@code header} may have been built. */
+  /** Returns the time of {@code header}, less the proved lead of its chain. */
   long getLatestTimeMillis(BatchHeader header) {
-    Lead lead = findLead(header.clusterId());
-    return header.timestampMillis() - (lead == null ? 0 : lead.leadMillis());
+    return header.timestampMillis() - getLeadMillis(header.clusterId());
+  }
+
+  long getLeadMillis(int clusterId) {
+    Lead lead = findLead(clusterId);
+    return lead == null ? 0 : lead.leadMillis();
   }
 
   private @Nullable Lead findLead(int clusterId) {

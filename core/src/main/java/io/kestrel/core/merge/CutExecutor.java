@@ -118,6 +118,15 @@ public final class CutExecutor implements ChainListener {
     return networkTimeMillis;
   }
 
+  /** Returns by how much the chain's time is proved to be ahead of the network time. */
+  public long getLeadMillis(int clusterId) {
+    return clockLeads.getLeadMillis(clusterId);
+  }
+
+  public Ledger getLedger() {
+    return ledger;
+  }
+
   public DayHistory getDayHistory() {
     return dayHistory;
   }

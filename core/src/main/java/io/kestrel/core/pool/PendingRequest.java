@@ -74,6 +74,11 @@ public final class PendingRequest extends RequestCheck {
   /** When it arrived, or {@link OverdueRequests} last sent it to the leader again. */
   long forwardNanos;
 
+  /** Set by {@link DeadlineGate}; {@link Long#MAX_VALUE} until that has released the request. */
+  long deadlineReleaseNanos = Long.MAX_VALUE;
+
+  boolean wasDeferredForDeadline;
+
   PendingRequest(
       Request request,
       PublicKey bankKey,

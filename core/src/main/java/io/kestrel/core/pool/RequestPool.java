@@ -67,6 +67,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   private final OverdueRequests overdueRequests;
   private final BankThrottle throttle;
   private final PoolCapacity capacity;
+  private final DeadlineGate deadlineGate;
   private Runnable changeListener = () -> {};
   private long nextPurgeNanos = Long.MIN_VALUE;
 
@@ -104,6 +105,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
             scheduler);
     this.overdueRequests = new OverdueRequests(table, router, throttle, this::isAwaitingBatch);
     this.capacity = new PoolCapacity(table, recentIds, overdueRequests, throttle);
+    this.deadlineGate = new DeadlineGate(chains, executor, scheduler);
     checker.addListener(this::onChecked);
   }
 
@@ -293,6 +295,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
       if (isProposable(pending)
           && usage.getBankBytes(bankId) < maxBytes * 3L / 4
           && throttle.admitsBank(bankId, usage)
+          && deadlineGate.getReleaseNanos(pending, /* following= */ false) != Long.MAX_VALUE
           && !isSignerUnauthorized(pending)
           && marker.acceptsFormat(pending.request)
           && pending.request.getHeader().expiryMillis() >= timestampMillis) {
@@ -325,7 +328,8 @@ public final class RequestPool implements ChainListener, ExecutionListener {
             Math.max(
                 pending.arrivalNanos, throttle.getReleaseNanos(pending.getBankId(), following));
         if (dueNanos < oldestNanos && isAwaitingBatch(pending) && !isExpired(pending)) {
-          oldestNanos = dueNanos;
+          dueNanos = Math.max(dueNanos, deadlineGate.getReleaseNanos(pending, following));
+          oldestNanos = Math.min(oldestNanos, dueNanos);
         }
       }
     }
