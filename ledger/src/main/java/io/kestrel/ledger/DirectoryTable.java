@@ -44,6 +44,15 @@ final class DirectoryTable {
     return revision;
   }
 
+  int getItemCount() {
+    return itemCount;
+  }
+
+  int countItems(int bankId) {
+    DirectoryEntry entry = entriesByBankId.get(bankId);
+    return entry == null ? 0 : entry.countItems();
+  }
+
   Collection<DirectoryEntry> listEntries(int firstBankId) {
     return Collections.unmodifiableCollection(entriesByBankId.tailMap(firstBankId).values());
   }

@@ -2,6 +2,7 @@ package io.kestrel.ledger;
 
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.EncodedCommand;
+import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.crypto.SignatureScheme;
@@ -261,7 +262,8 @@ public final class EntryReplayer {
         "the command had expired");
     EncodedCommand encoded = new EncodedCommand(entry.signedCommand().toBytes());
     networkTimeMillis = Math.max(networkTimeMillis, entry.getMinNetworkTimeMillis());
-    ledger.executeCommand(entry.origin(), encoded, networkTimeMillis);
+    // A batch's limit on the state only drops commands, so it has no effect on an entry.
+    ledger.executeCommand(entry.origin(), encoded, networkTimeMillis, Payload.NO_STATE_LIMIT);
     if (executed.isEmpty()) {
       CommandError error = ledger.findCommandError(encoded);
       throw new VerificationException(

@@ -134,7 +134,7 @@ public final class Ledger {
       if (nextConfiguration == null
           || !getRules().hasAlternativeDecisions()
           || Withdrawals.findClusterId(command) != origin.clusterId()) {
-        executeCommand(origin, command, networkTimeMillis);
+        executeCommand(origin, command, networkTimeMillis, payload.maxStateBytes());
       }
     }
     if (nextConfiguration != null && !changeEpoch(origin, nextConfiguration)) {
@@ -381,7 +381,11 @@ public final class Ledger {
    * account's total of reservations.
    */
   public record StateCounts(
-      long rowCount, long bankCount, long keyCount, long withdrawnHashCount) {}
+      long rowCount,
+      long bankCount,
+      long keyCount,
+      long withdrawnHashCount,
+      long directoryItemCount) {}
 
   public StateCounts countState() {
     long withdrawnHashCount =
@@ -398,7 +402,12 @@ public final class Ledger {
             + registry.accounts.holds.getRowCount(),
         registry.banks.rows.getRowCount(),
         registry.banks.getKeyCount(),
-        withdrawnHashCount);
+        withdrawnHashCount,
+        registry.directory.getItemCount());
+  }
+
+  int countDirectoryItems(int bankId) {
+    return registry.directory.countItems(bankId);
   }
 
   /** Returns an error if {@code command} gives one key to a member and a client, or null. */
@@ -612,10 +621,11 @@ public final class Ledger {
   }
 
   /**
-   * Appends one entry, or none if the command has expired or {@link #findCommandError} would return
-   * an error.
+   * Appends one entry, or none if the command has expired, would take the state beyond {@code
+   * maxStateBytes}, or {@link #findCommandError} would return an error.
    */
-  void executeCommand(EntryOrigin origin, EncodedCommand encoded, long networkTimeMillis) {
+  void executeCommand(
+      EntryOrigin origin, EncodedCommand encoded, long networkTimeMillis, long maxStateBytes) {
     SignedCommand signed;
     try {
       signed = CommandAuthenticator.authenticateCommand(signing, governance, encoded);
@@ -623,7 +633,9 @@ public final class Ledger {
       return;
     }
     if (signed.command().hasExpired(origin.timestampMillis(), networkTimeMillis)
-        || Withdrawals.isInForeignChain(governance, signed.command(), origin.clusterId())) {
+        || Withdrawals.isInForeignChain(governance, signed.command(), origin.clusterId())
+        || (getRules().limitsStateSize()
+            && new StateSize(this).exceedsLimit(signed.command(), maxStateBytes))) {
       return;
     }
     CommandExecution execution = createExecution(signed.command(), origin.timestampMillis());

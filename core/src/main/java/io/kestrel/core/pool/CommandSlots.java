@@ -41,7 +41,7 @@ public final class CommandSlots {
    */
   public @Nullable Slot findFreeSlot(EncodedCommand encoded, long timestampMillis) {
     Slot slot = decodeSlot(encoded);
-    certifiedHeights.values().removeIf(height -> height <= executedHeight.getAsLong());
+    removeExecuted();
     return slot == null
             || (slot.scope() instanceof Scope.ReplicaScope
                 && encoded.bytes().length > MAX_REPLICA_COMMAND_BYTES)
@@ -53,7 +53,12 @@ public final class CommandSlots {
 
   /** Returns whether the own chain holds a valid command that has not executed in {@code slot}. */
   boolean isCertified(@Nullable Slot slot) {
+    removeExecuted();
     return certifiedHeights.containsKey(slot);
+  }
+
+  private void removeExecuted() {
+    certifiedHeights.values().removeIf(height -> height <= executedHeight.getAsLong());
   }
 
   void addCertified(List<EncodedCommand> commands, long height, long timestampMillis) {
@@ -68,12 +73,14 @@ public final class CommandSlots {
   /** Returns null for a malformed command. */
   static @Nullable Slot decodeSlot(EncodedCommand encoded) {
     Command command = decodeCommand(encoded);
-    return command == null
-        ? null
-        : new Slot(
-            command.scope(),
-            command.sequence(),
-            command.sequenceCount() == 1 ? null : command.computeHash());
+    return command == null ? null : getSlot(command);
+  }
+
+  static Slot getSlot(Command command) {
+    return new Slot(
+        command.scope(),
+        command.sequence(),
+        command.sequenceCount() == 1 ? null : command.computeHash());
   }
 
   /** Returns null for a malformed command. */

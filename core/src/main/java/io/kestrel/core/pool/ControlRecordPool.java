@@ -92,6 +92,17 @@ public final class ControlRecordPool implements ChainListener {
     return stateCapacity;
   }
 
+  /**
+   * Returns whether {@code command} waits for a batch, or for the execution of its own-chain batch.
+   */
+  public boolean holdsCommand(Command command) {
+    CommandSlots.Slot slot = CommandSlots.getSlot(command);
+    return slots.isCertified(slot)
+        || commands.listOldest(Integer.MAX_VALUE).stream()
+            .map(CommandSlots::decodeSlot)
+            .anyMatch(slot::equals);
+  }
+
   public LivenessCheck getLivenessCheck() {
     return liveness;
   }

@@ -226,7 +226,8 @@ public final class BatchBuilder {
             importRules.listImportHashes(parent, plan.imports(), plan.merge()),
             epochEnd.proofs(),
             !executor.hasTermHistory(),
-            executor.hasTermHistory() && isBarrierDue(chain));
+            executor.hasTermHistory() && isBarrierDue(chain),
+            controlRecords.getStateCapacity().selectBatchLimit(control.commands()));
     Batch batch =
         Batch.create(
             payload.toBytes(),

@@ -129,6 +129,7 @@ public final class ProposalValidator {
                 .allMatch(
                     command ->
                         controlRecords.meetsPreconditions(command, header.timestampMillis())),
+        () -> controlRecords.getStateCapacity().acceptsBatchLimit(payload),
         () -> payload.startsTermHistory() || executor.hasTermHistory(),
         () -> verifyMergeFields(header, parent, complainedTerm, payload),
         () -> epochChanges.verifyEpochEnd(configuration, header.timestampMillis(), payload),

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     of release 0.1.0 has it, so all upgraded replicas start that list at the same cut.
  * @param isReadBarrier whether a read awaits the batch, so that it is ordered as promptly as one
  *     with ledger records; never together with {@code startsTermHistory}
+ * @param maxStateBytes execution drops a command that would take the state beyond this size; {@link
+ *     #NO_STATE_LIMIT} before rules version 5, and without a command that grows the state
  */
 public record Payload(
     List<MarkedRequest> requests,
@@ -31,7 +33,8 @@ public record Payload(
     List<Hash> importHashes,
     List<ReadinessProof> readinessProofs,
     boolean startsTermHistory,
-    boolean isReadBarrier)
+    boolean isReadBarrier,
+    long maxStateBytes)
     implements Encodable {
   public static final int VERSION = 1;
 
@@ -44,6 +47,10 @@ public record Payload(
   /** Has the fields of version 2, and stands for {@code isReadBarrier}. */
   private static final int VERSION_READ_BARRIER = 4;
 
+  /** Has {@code maxStateBytes}, and then a payload of an earlier version. */
+  private static final int VERSION_WITH_STATE_LIMIT = 5;
+
+  public static final long NO_STATE_LIMIT = Long.MAX_VALUE;
   public static final int MAX_SIZE_BYTES = 4 << 20;
   public static final int MAX_REQUEST_COUNT = 16_384;
   public static final int MAX_COMMAND_COUNT = 8;
@@ -98,8 +105,41 @@ public record Payload(
         /* isReadBarrier= */ false);
   }
 
+  /** Creates a payload without a limit on the state. */
+  public Payload(
+      List<MarkedRequest> requests,
+      List<EncodedCommand> commands,
+      List<Complaint> complaints,
+      List<RestartNonce> nonces,
+      @Nullable Configuration nextConfiguration,
+      List<Hash> importHashes,
+      List<ReadinessProof> readinessProofs,
+      boolean startsTermHistory,
+      boolean isReadBarrier) {
+    this(
+        requests,
+        commands,
+        complaints,
+        nonces,
+        nextConfiguration,
+        importHashes,
+        readinessProofs,
+        startsTermHistory,
+        isReadBarrier,
+        NO_STATE_LIMIT);
+  }
+
   public static Payload decode(ByteReader reader) {
-    int version = reader.readVersion("payload", VERSION_READ_BARRIER);
+    int version = reader.readVersion("payload", VERSION_WITH_STATE_LIMIT);
+    long maxStateBytes = NO_STATE_LIMIT;
+    if (version == VERSION_WITH_STATE_LIMIT) {
+      maxStateBytes = reader.readNonNegativeLong("maxStateBytes");
+      if (maxStateBytes == NO_STATE_LIMIT) {
+        throw new DecodeException(
+            "payload of version=5 has maxStateBytes=%d, expected less".formatted(maxStateBytes));
+      }
+      version = reader.readVersion("payload", VERSION_READ_BARRIER);
+    }
     return new Payload(
         reader.readList(MAX_REQUEST_COUNT, MarkedRequest::decode),
         reader.readList(MAX_COMMAND_COUNT, EncodedCommand::decode),
@@ -109,7 +149,8 @@ public record Payload(
         reader.readList(ChainHeights.MAX_CLUSTER_COUNT, Hash::decode),
         version == VERSION ? List.of() : decodeProofs(reader, version),
         version == VERSION_STARTING_TERM_HISTORY,
-        version == VERSION_READ_BARRIER);
+        version == VERSION_READ_BARRIER,
+        maxStateBytes);
   }
 
   private static List<ReadinessProof> decodeProofs(ByteReader reader, int version) {
@@ -127,6 +168,9 @@ public record Payload(
 
   @Override
   public void encode(ByteWriter writer) {
+    if (maxStateBytes != NO_STATE_LIMIT) {
+      writer.writeByte(VERSION_WITH_STATE_LIMIT).writeLong(maxStateBytes);
+    }
     writer.writeByte(getVersion());
     writer.writeList(requests).writeList(commands);
     writer.writeList(complaints).writeList(nonces).writeOptional(nextConfiguration);
@@ -156,6 +200,7 @@ public record Payload(
         importHashes,
         readinessProofs,
         startsTermHistory,
-        isReadBarrier);
+        isReadBarrier,
+        maxStateBytes);
   }
 }

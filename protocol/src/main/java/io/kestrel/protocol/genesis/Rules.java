@@ -94,4 +94,9 @@ public record Rules(int version) {
   public boolean recordsNetworkDays() {
     return version >= V5;
   }
+
+  /** Returns whether a batch can limit the size to which its commands take the state. */
+  public boolean limitsStateSize() {
+    return version >= V5;
+  }
 }

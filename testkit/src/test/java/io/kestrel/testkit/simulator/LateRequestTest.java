@@ -158,7 +158,9 @@ class LateRequestTest {
   }
 
   private void startNetwork(long homeClockOffsetMillis) {
-    simulation.getReplicas(homeId).forEach(voter -> voter.setClockOffsetMillis(homeClockOffsetMillis));
+    simulation
+        .getReplicas(homeId)
+        .forEach(voter -> voter.setClockOffsetMillis(homeClockOffsetMillis));
     simulation.start();
     new SettlementTraffic(simulation, new SettlementChecker()).openAccounts();
     simulation.runFor(Duration.ofSeconds(3));
@@ -169,7 +171,9 @@ class LateRequestTest {
 
   private void pauseOtherRegionsAround(Instant deadline) {
     simulation.runFor(Duration.between(getTimeIn(0), deadline.minusMillis(300)));
-    simulation.getReplicas().forEach(replica -> replica.setPaused(replica.getClusterId() != homeId));
+    simulation
+        .getReplicas()
+        .forEach(replica -> replica.setPaused(replica.getClusterId() != homeId));
     simulation.runFor(Duration.ofMillis(800));
   }
 
@@ -182,7 +186,8 @@ class LateRequestTest {
 
   private void assertCommitSucceeds(TransferReceipt reservation) {
     long suspicionCount = simulation.getLog().getCount("leader_suspected");
-    assertThat(awaitReceipt(getHomeBank().commitReservation(createId(), reservation, 1)).getResult())
+    assertThat(
+            awaitReceipt(getHomeBank().commitReservation(createId(), reservation, 1)).getResult())
         .isEqualTo(ResultCode.OK);
     assertThat(simulation.getLog().getCount("leader_suspected")).isEqualTo(suspicionCount);
   }

@@ -276,14 +276,45 @@ public final class OperatorCommands {
   private void awaitOutcome(Call call, Command command, Hash hash) {
     steps.awaitCondition(
         call,
-        () -> findPosition(command, hash) != Entry.NO_POSITION,
-        OUTCOME_TIMEOUT_NANOS,
         () ->
-            Failures.create(
-                ErrorCode.TIMEOUT,
-                "the command with sequence=%d has no outcome yet; submit the same command again"
-                    .formatted(command.sequence())),
-        () -> replyWithEntry(call, command, findPosition(command, hash)));
+            findPosition(command, hash) != Entry.NO_POSITION
+                || pool.getStateCapacity().exceedsBatchLimit(command),
+        OUTCOME_TIMEOUT_NANOS,
+        () -> createTimeout(command),
+        () -> awaitFinalOutcome(call, command, hash));
+  }
+
+  /**
+   * Answers a command that has an outcome, or whose room concurrent commands have taken. That one
+   * is refused only after the batches that may hold it, since their leader may have a larger heap.
+   */
+  private void awaitFinalOutcome(Call call, Command command, Hash hash) {
+    long height = state.getCertifiedHeight() + 1;
+    steps.awaitCondition(
+        call,
+        () ->
+            findPosition(command, hash) != Entry.NO_POSITION
+                || (state.getExecutedHeight() > height && !pool.holdsCommand(command)),
+        OUTCOME_TIMEOUT_NANOS,
+        () -> createTimeout(command),
+        () -> {
+          long position = findPosition(command, hash);
+          if (position != Entry.NO_POSITION) {
+            replyWithEntry(call, command, position);
+            return;
+          }
+          String excess = pool.getStateCapacity().findRefusal(command);
+          throw excess == null
+              ? new CallException(createTimeout(command))
+              : createRejection(new CommandError(ResultCode.CAPACITY_EXCEEDED, 0, excess));
+        });
+  }
+
+  private static Failure createTimeout(Command command) {
+    return Failures.create(
+        ErrorCode.TIMEOUT,
+        "the command with sequence=%d has no outcome yet; submit the same command again"
+            .formatted(command.sequence()));
   }
 
   private static SignedCommand parseCommand(ByteString bytes) {
