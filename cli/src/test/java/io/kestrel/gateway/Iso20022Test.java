@@ -8,15 +8,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.BankNetwork;
 import io.kestrel.cli.CommandResult;
+import io.kestrel.client.BankClient;
+import io.kestrel.client.ClientSettings;
+import io.kestrel.client.RegionConnection;
+import io.kestrel.command.profile.ClientProfile;
 import io.kestrel.gateway.GatewayProcess.Reply;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.directory.AgentId;
+import io.kestrel.protocol.transfer.Group;
 import io.kestrel.server.local.Polling;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -128,6 +135,15 @@ class Iso20022Test {
     assertPost(payer, "", addPayeeAccount(message, 300), 400, "RJCT RC01");
     assertPost(payer, "", addPayeeAccount(message, 999), 400, "RJCT RC01");
     assertPost(payer, "", addPayeeAccount(message, 200).replace("FFFF", "ZZZZ"), 400, "RJCT RC01");
+    assertPost(
+        payer,
+        "",
+        addPayeeAccount(message, 200)
+            .replace(
+                "<Dbtr>",
+                "<InstdAgt><FinInstnId><BICFI>ZZZZDEF0</BICFI></FinInstnId></InstdAgt><Dbtr>"),
+        400,
+        "RJCT RC01");
     assertFile(1, addPayeeAccount(message, 300), 1, "RJCT RC01");
     assertPost(payer, "", createMessage("pacs028", id), 404, "PDNG NOOR");
   }
@@ -149,6 +165,182 @@ class Iso20022Test {
     assertFile(1, message, 0, "ACSC");
     assertThat(network.runAsBank(4, "account", "balance", 402, "--json").output())
         .contains("\"balance\":\"0.00\"");
+  }
+
+  @Test
+  void recordsTheAddedUetrOfAResendWhosePayeeIsUnlisted() throws IOException {
+    network.executeCommand(List.of(createEntry(4, "HHHHDEF0", 400L)));
+    UUID id = UUID.randomUUID();
+    String resend =
+        addTransactionId(createMessage("pacs008", id), "UNLISTED").replace("FFFFAUS0", "HHHHDEF0");
+    assertFile(1, resend.replaceAll("<UETR>.*", ""), 0, "ACSC");
+    network.executeCommand(List.of(createEntry(4, "IIIIDEF0", 400L)));
+
+    assertThat(assertFile(1, resend, 1, "ACSC")).contains("by another file");
+
+    assertPost(payer, "", createMessage("pacs028", id), 200, "ACSC");
+  }
+
+  @Test
+  void resendKeepsItsAnswerAfterTheSettlementAccountChanges() throws IOException {
+    network.executeCommand(List.of(createEntry(4, "JJJJDEF0", 400L)));
+    String resend =
+        addTransactionId(createMessage("pacs008", UUID.randomUUID()), "REROUTED")
+            .replace("FFFFAUS0", "JJJJDEF0");
+    String unfunded =
+        createMessage("pacs008", UUID.randomUUID())
+            .replace("FFFFAUS0", "JJJJDEF0")
+            .replace("10.00", "9000000000000.00");
+    assertFile(1, resend.replaceAll("<UETR>.*", ""), 0, "ACSC");
+    assertFile(1, unfunded, 1, "RJCT AM04");
+    network.executeCommand(List.of(createEntry(4, "JJJJDEF0", 402L)));
+
+    assertThat(assertFile(1, resend, 1, "ACSC")).contains("by another file");
+    assertFile(1, unfunded, 1, "RJCT AM04");
+  }
+
+  @Test
+  void doesNotReportAPaymentToAnotherAccountAsSettled() throws IOException {
+    UUID id = UUID.randomUUID();
+    String body =
+        "{'transfer_id':'%s','payer_account':100,'payee_account':400,'amount':'10.00','currency':'EUR'}"
+            .formatted(id);
+    assertThat(payer.sendPost("/v1/transfers", body.replace('\'', '"')).status()).isEqualTo(200);
+
+    assertPost(payer, "", createMessage("pacs008", id).replace("FFFF", "ZZZZ"), 409, "RJCT AM05");
+  }
+
+  @Test
+  void paysANewlyListedBranchAndNotItsHeadOffice() throws IOException {
+    for (String branch : List.of("FFFFAUS0100", "FFFFAUS0101", "FFFFAUS0102")) {
+      UUID id = UUID.randomUUID();
+      assertPost(payer, "", createMessage("pacs008", UUID.randomUUID()), 200, "ACSC");
+      network.executeCommand(List.of(createEntry(4, branch, 400L)));
+
+      assertPost(payer, "", createMessage("pacs008", id).replace("FFFFAUS0", branch), 200, "ACSC");
+
+      assertThat(payer.sendGet("/v1/transfers/" + id).text()).contains("\"payee_account\":400");
+    }
+  }
+
+  @Test
+  void repeatedFollowUpsKeepTheirOriginalsAfterTheBicMoves() throws IOException {
+    network.executeCommand(List.of(createEntry(4, "KKKKDEF0", 400L)));
+    String payment =
+        addTransactionId(createMessage("pacs008", UUID.randomUUID()), "MOVED")
+            .replaceAll("<UETR>.*", "");
+    assertFile(4, payment.replace("AAAA", "KKKK"), 0, "ACSP", "--reserve-for=1h");
+    assertFile(1, payment, 0, "ACSP", "--reserve-for=1h");
+    String acceptance =
+        createMessage("pacs002", UUID.randomUUID())
+            .replaceAll("<OrgnlTxId>.*", "<OrgnlTxId>MOVED</OrgnlTxId>")
+            .replace("AAAA", "KKKK");
+    String order =
+        createMessage("pacs004", UUID.randomUUID())
+            .replaceAll("<OrgnlUETR>.*", "<OrgnlTxId>MOVED</OrgnlTxId>")
+            .replace("AAAA", "KKKK");
+    List<String> commitPosition = listValues(assertFile(2, acceptance, 0, "ACSC"), "ClrSysRef");
+    List<String> returnPosition = listValues(assertFile(2, order, 0, "ACSC"), "ClrSysRef");
+
+    for (String agents : List.of("AAAADEF0 USABA:011104238 KKKKDEF0", "AAAADEF0 USABA:011104238")) {
+      network.executeCommand(
+          List.of(createEntry(4, "LLLLDEF0", 400L), createEntry(1, agents, 100L, 101L)));
+
+      assertThat(listValues(assertFile(2, acceptance, 0, "ACSC"), "ClrSysRef"))
+          .isEqualTo(commitPosition);
+      assertThat(listValues(assertFile(2, order, 0, "ACSC"), "ClrSysRef"))
+          .isEqualTo(returnPosition);
+    }
+    assertFile(1, payment, 0, "ACSP", "--reserve-for=1h");
+  }
+
+  @Test
+  void answerToAConflictEndsNoOtherReservation() throws IOException {
+    UUID id = UUID.randomUUID();
+    String conflict = addTransactionId(createMessage("pacs008", id), "REUSED");
+    String reservation = conflict.replaceAll("<UETR>.*", "").replace("10.00", "11.00");
+    assertPost(payer, "?reserve_for_ms=600000", reservation, 202, "ACSP");
+    assertPost(payer, "?reserve_for_ms=600000", conflict, 409, "RJCT AM05");
+    String answer =
+        createMessage("pacs002", id)
+            .replaceAll(
+                "<OrgnlTxId>.*", "<OrgnlTxId>REUSED</OrgnlTxId><OrgnlUETR>" + id + "</OrgnlUETR>");
+
+    assertPost(payee, "", answer, 400, "PDNG NOOR");
+    assertPost(payee, "", answer.replace("ACCP", "RJCT"), 400, "PDNG NOOR");
+
+    assertPost(payer, "?reserve_for_ms=600000", reservation, 202, "ACSP");
+  }
+
+  @Test
+  void executesTheReturnsOfOnePaymentInTheMessagesOrder() throws IOException {
+    UUID id = UUID.randomUUID();
+    assertPost(payer, "", createMessage("pacs008", id), 200, "ACSC");
+    String order = createMessage("pacs004", id);
+    String transaction = order.substring(order.indexOf("<TxInf>"), order.indexOf("</PmtRtr>"));
+    String message =
+        order
+            .replace("<NbOfTxs>1", "<NbOfTxs>9")
+            .replace(
+                transaction,
+                IntStream.range(0, 9)
+                    .mapToObj(
+                        index ->
+                            transaction
+                                .replace("RETURN-1", "R-" + index % 8)
+                                .replace("6.00", "0.0" + (index + 1)))
+                    .collect(Collectors.joining()));
+
+    for (int count = 0; count < 2; count++) {
+      String report = assertPost(payee, "", message, 207, "ACSC ".repeat(8) + "RJCT AM05");
+      assertThat(listValues(report, "ClrSysRef").stream().map(Long::valueOf)).isSorted();
+    }
+  }
+
+  @Test
+  void resendWithAFixedDeadlineReportsTheEnd() throws IOException {
+    UUID id = UUID.randomUUID();
+    String message = createMessage("pacs009", id);
+    String report = assertPost(payer, "?reserve_for_ms=600000", message, 202, "ACSP");
+    Instant deadline =
+        Instant.parse(listValues(report, "AddtlInf").getFirst().replace("reserved until ", ""));
+    assertPost(payee, "", createMessage("pacs002", id).replace("ACCP", "RJCT"), 200, "RJCT MS03");
+
+    for (int marginMillis = 0; marginMillis < 20; marginMillis += 2) {
+      long remainingMillis = Duration.between(Instant.now(), deadline).toMillis() - marginMillis;
+      assertPost(payer, "?reserve_for_ms=" + remainingMillis, message, 422, "RJCT MS03");
+    }
+  }
+
+  @Test
+  void reportsASettledGroupAsSettled() throws IOException {
+    UUID id = UUID.randomUUID();
+    ClientProfile profile = ClientProfile.read(network.getProfileFile(1));
+    try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT)) {
+      BankClient bank = connection.openBank(1, 0, profile.readSigner());
+      List<Group.Leg> legs =
+          List.of(
+              new Group.Leg(100, 200, 1, "EUR", new byte[0]),
+              new Group.Leg(101, 401, 1, "USD", new byte[0]));
+      bank.submitGroup(bank.proposeGroup(id, legs, Instant.now().plusSeconds(600))).join();
+    }
+
+    assertPost(payer, "", createMessage("pacs028", id), 200, "ACSC");
+  }
+
+  @Test
+  void reportsAPartialCommitAsUnpaid() throws IOException {
+    UUID id = UUID.randomUUID();
+    String message = createMessage("pacs009", id);
+    String position =
+        listValues(assertFile(1, message, 0, "ACSP", "--reserve-for=1h"), "ClrSysRef").getFirst();
+    CommandResult commit =
+        network.runAsBank(
+            2, "reservation", "commit", position, "--amount", "0.01", "--id", UUID.randomUUID());
+    assertThat(commit.exitCode()).as(commit.errorOutput()).isZero();
+
+    assertFile(1, message, 1, "ACWC", "--reserve-for=1h");
+    assertPost(payee, "", createMessage("pacs002", id).replace("ACCP", "RJCT"), 409, "ACSC");
   }
 
   @Test
@@ -467,6 +659,10 @@ class Iso20022Test {
   private static RegistryOperation createEntry(int bankId, String agents, Long... accounts) {
     return new RegistryOperation.SetDirectoryEntry(
         bankId, Stream.of(agents.split(" ", -1)).map(AgentId::parse).toList(), List.of(accounts));
+  }
+
+  private static String addTransactionId(String message, String transactionId) {
+    return message.replace("<UETR>", "<TxId>" + transactionId + "</TxId>\n<UETR>");
   }
 
   private static String addPayeeAccount(String message, long account) {

@@ -41,6 +41,11 @@ public final class Directory {
         .or(() -> Optional.ofNullable(entriesByAgent.get(agent.getHeadOffice())));
   }
 
+  /** Returns whether {@code agent} itself is listed, and not only its head office. */
+  public boolean isListed(AgentId agent) {
+    return entriesByAgent.containsKey(agent);
+  }
+
   /** Returns the bank that has {@code account} as a settlement account. */
   public Optional<DirectoryEntry> findEntryByAccount(long account) {
     return Optional.ofNullable(entriesByAccount.get(account));

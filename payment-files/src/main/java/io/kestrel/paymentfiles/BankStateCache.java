@@ -21,10 +21,16 @@ final class BankStateCache implements AutoCloseable {
 
   /** {@code startNanos} is when the reads began. */
   record Snapshot(Verified<Directory> directory, BankIdentity identity, long startNanos) {
+    boolean isStale() {
+      return directory.freshness().isStale();
+    }
+
+    boolean isRecent() {
+      return System.nanoTime() - startNanos < MAX_AGE.toNanos() && !isStale();
+    }
+
     boolean isUsable() {
-      return System.nanoTime() - startNanos < MAX_AGE.toNanos()
-          && !directory.freshness().isStale()
-          && identity.isMigrated();
+      return isRecent() && identity.isMigrated();
     }
   }
 
@@ -46,12 +52,19 @@ final class BankStateCache implements AutoCloseable {
     return snapshot != null && snapshot.isUsable() ? snapshot : shareRead().join();
   }
 
+  /** Returns the directory by which money may be routed now, or null. Does not block. */
+  @Nullable Directory findRecentDirectory() {
+    Snapshot snapshot = latest.get();
+    return snapshot != null && snapshot.isRecent() ? snapshot.directory().value() : null;
+  }
+
   /** Returns a snapshot that includes everything committed before this call, unless it is stale. */
   Snapshot readSnapshot() {
     return startRead().join();
   }
 
-  private synchronized CompletableFuture<Snapshot> shareRead() {
+  /** Starts a read, unless one is running. */
+  synchronized CompletableFuture<Snapshot> shareRead() {
     if (sharedRead == null) {
       refresher.start();
     }

@@ -87,6 +87,11 @@ final class CreditTransferParser {
         .withKeys(keys.id(), keys.alternateId());
   }
 
+  /** Returns whether the details hash covers the transaction's element {@code name}. */
+  static boolean isDetail(String name) {
+    return DETAIL_SUBTREES.contains(name);
+  }
+
   private static List<Detail> listDetails(
       MessageElement transaction,
       @Nullable LocalDate date,

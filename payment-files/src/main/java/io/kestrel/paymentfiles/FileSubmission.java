@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,7 +32,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +49,6 @@ final class FileSubmission {
   private final @Nullable String stopReason;
   private final RowRouter router;
   private final @Nullable Duration reservationDuration;
-  private final long startMillis = System.currentTimeMillis();
   private int answeredCount;
 
   /** Set by the first failed read. No read follows it, since each would wait for a timeout. */
@@ -135,7 +134,11 @@ final class FileSubmission {
   }
 
   private CompletableFuture<Outcome> submitRow(Instruction row) {
-    CompletableFuture<Outcome> submission = bank.submit(createTransfer(row));
+    CompletableFuture<Outcome> submission =
+        row.route() == null
+            ? bank.submit(createTransfer(row))
+            : bank.submitRouted(
+                createTransfer(row), directory -> router.isRouteValid(row, directory));
     return batchPlanner == null
         ? submission
         : submission.thenCompose(
@@ -169,6 +172,7 @@ final class FileSubmission {
   private List<RowPlan> routeAndPlanRows(List<Instruction> rows) {
     Map<Integer, RowPlan> refusalsByIndex = new TreeMap<>();
     List<Instruction> routedRows = new ArrayList<>();
+    router.discardDirectory();
     for (int index = 0; index < rows.size(); index++) {
       try {
         routedRows.add(router.routeRow(rows.get(index)));
@@ -220,11 +224,16 @@ final class FileSubmission {
             .map(answer -> createTransfer(answer.plan().row()))
             .toList();
     Map<UUID, Outcome> recordedOutcomes =
-        readLedger(() -> findOutcomes(openTransfers, /* needsAllKeys= */ true)).orElse(Map.of());
+        readLedger(() -> findFinalOutcomes(openTransfers)).orElse(Map.of());
     List<InstructionResult> results =
         followReservations(
             recognizeResends(
-                answers.stream().map(answer -> createResult(answer, recordedOutcomes)).toList()));
+                answers.stream()
+                    .map(
+                        answer ->
+                            createResult(
+                                answer, recordedOutcomes.get(answer.plan().row().transfer().id())))
+                    .toList()));
     return readLedger(() -> earlierPayments.reviseResults(results, spool, batch))
         .orElseGet(() -> results.stream().map(this::withdrawUnrevisedResult).toList());
   }
@@ -234,25 +243,17 @@ final class FileSubmission {
    * all.
    */
   private List<InstructionResult> recognizeResends(List<InstructionResult> results) {
-    List<Instruction> rows =
-        results.stream()
-            .filter(FileSubmission::dependsOnDirectory)
-            .map(InstructionResult::instruction)
-            .toList();
+    List<InstructionResult> rows =
+        results.stream().filter(FileSubmission::dependsOnDirectory).toList();
     if (rows.isEmpty()) {
       return results;
     }
-    Optional<Map<UUID, InstructionResult>> recorded = readLedger(() -> findResends(rows));
+    Iterator<InstructionResult> resolved =
+        readLedger(() -> resolveResends(rows))
+            .orElseGet(() -> rows.stream().map(this::withdrawResult).toList())
+            .iterator();
     return results.stream()
-        .map(
-            result ->
-                dependsOnDirectory(result)
-                    ? recorded
-                        .map(
-                            resends ->
-                                resends.getOrDefault(result.instruction().transfer().id(), result))
-                        .orElseGet(() -> withdrawResult(result))
-                    : result)
+        .map(result -> dependsOnDirectory(result) ? resolved.next() : result)
         .toList();
   }
 
@@ -264,34 +265,49 @@ final class FileSubmission {
             && !route.hasBothAccounts());
   }
 
-  /** Returns, by ID, the results of those of {@code rows} that have a recorded key. */
-  private Map<UUID, InstructionResult> findResends(List<Instruction> rows) {
-    Map<UUID, Outcome> outcomes =
-        findOutcomes(rows.stream().map(this::createTransfer).toList(), /* needsAllKeys= */ false);
-    Map<UUID, Instruction> restoredRows = new HashMap<>();
-    for (Instruction row : rows) {
-      if (outcomes.get(row.transfer().id()) instanceof Outcome.Conflict(TransferReceipt recorded)) {
-        restoredRows.computeIfAbsent(
-            row.transfer().id(), _ -> router.restoreAccounts(row, recorded));
-      }
-    }
-    outcomes.putAll(
-        findOutcomes(
-            restoredRows.values().stream().map(this::createTransfer).toList(),
-            /* needsAllKeys= */ false));
-    return rows.stream()
-        .filter(row -> outcomes.containsKey(row.transfer().id()))
-        .map(row -> restoredRows.getOrDefault(row.transfer().id(), row))
-        .collect(
-            Collectors.toMap(
-                row -> row.transfer().id(),
-                row ->
-                    createResult(
-                        new SubmissionWindow.Answer(new RowPlan.Send(row), null), outcomes),
-                (first, _) -> first));
+  /** Resolves each of {@code results} by its row's keys, in the same order. */
+  private List<InstructionResult> resolveResends(List<InstructionResult> results) {
+    Map<UUID, TransferReceipt> entries =
+        readEntries(results.stream().map(result -> createTransfer(result.instruction())).toList());
+    List<CompletableFuture<InstructionResult>> resolved =
+        results.stream().map(result -> resolveResend(result, entries)).toList();
+    return resolved.stream().map(CompletableFuture::join).toList();
   }
 
-  /** Replaces each reservation of an earlier run by its end, if it has one. */
+  private CompletableFuture<InstructionResult> resolveResend(
+      InstructionResult result, Map<UUID, TransferReceipt> entries) {
+    Instruction stated = result.instruction();
+    Outcome recorded =
+        PaymentResolver.resolveTransfer(createTransfer(stated), entries::get).findOutcome();
+    if (recorded == null) {
+      return result.status() == InstructionResult.Status.REFUSED
+          ? bank.refuseTransfer(createTransfer(stated))
+              .thenApply(
+                  outcome ->
+                      outcome instanceof Outcome.Refused
+                          ? result
+                          : InstructionResult.createUnsent(
+                              stated,
+                              InstructionResult.Status.PENDING,
+                              "unknown: an earlier submission may be recorded; this one was "
+                                  + result.detail()))
+          : CompletableFuture.completedFuture(result);
+    }
+    Instruction row =
+        recorded instanceof Outcome.Conflict(TransferReceipt payment)
+            ? router.restoreAccounts(stated, payment)
+            : stated;
+    PaymentResolver resolver = PaymentResolver.resolveTransfer(createTransfer(row), entries::get);
+    // One key is recorded, so the submission moves no money. It records the others.
+    CompletableFuture<Outcome> outcome =
+        resolver.listMissingKeys().isEmpty()
+            ? CompletableFuture.completedFuture(requireNonNull(resolver.findOutcome()))
+            : bank.submit(createTransfer(row));
+    return outcome.thenApply(
+        value -> createResult(new SubmissionWindow.Answer(new RowPlan.Send(row), null), value));
+  }
+
+  /** Replaces each reservation by its end, if it has one. */
   private List<InstructionResult> followReservations(List<InstructionResult> results) {
     if (reservationDuration == null) {
       return results;
@@ -306,12 +322,6 @@ final class FileSubmission {
       return result;
     }
     TransferReceipt reservation = requireNonNull(result.receipt());
-    long submissionMillis =
-        ((Action.Reservation) reservation.getTransfer().action()).deadlineMillis()
-            - requireNonNull(reservationDuration).toMillis();
-    if (submissionMillis >= startMillis && submissionMillis <= System.currentTimeMillis()) {
-      return result;
-    }
     return readLedger(
             () ->
                 bank.findReservationEnd(reservation.getPosition())
@@ -321,32 +331,42 @@ final class FileSubmission {
                                 result.instruction(),
                                 end,
                                 requireNonNull(result.match()),
-                                /* isEarlier= */ true))
+                                /* isEarlier= */ end.getPosition() < status.ledgerSize()))
                     .orElse(result))
         .orElseGet(() -> withdrawResult(result));
   }
 
-  /**
-   * Returns, by ID, the outcomes of those of {@code transfers} of which all keys are recorded or,
-   * without {@code needsAllKeys}, any.
-   */
-  private Map<UUID, Outcome> findOutcomes(List<Transfer> transfers, boolean needsAllKeys) {
+  /** Returns, by ID, the outcomes of those of {@code transfers} of which all keys are recorded. */
+  private Map<UUID, Outcome> findFinalOutcomes(List<Transfer> transfers) {
+    Map<UUID, TransferReceipt> entries = readEntries(transfers);
+    Map<UUID, Outcome> outcomes = new HashMap<>();
+    for (Transfer transfer : transfers) {
+      PaymentResolver resolver = PaymentResolver.resolveTransfer(transfer, entries::get);
+      if (resolver.listMissingKeys().isEmpty()) {
+        outcomes.compute(transfer.id(), (_, _) -> resolver.findOutcome());
+      }
+    }
+    return outcomes;
+  }
+
+  /** Reads the entries to which the keys of {@code transfers} lead. */
+  private Map<UUID, TransferReceipt> readEntries(List<Transfer> transfers) {
     Map<UUID, TransferReceipt> entries = new HashMap<>();
     Set<UUID> requestedKeys = new HashSet<>();
-    Map<UUID, Outcome> outcomes = new HashMap<>();
-    List<UUID> missingKeys = new ArrayList<>();
+    List<UUID> missingKeys = List.of();
     do {
       entries.putAll(bank.findEntries(missingKeys));
-      missingKeys.clear();
-      for (Transfer transfer : transfers) {
-        PaymentResolver resolver = PaymentResolver.resolveTransfer(transfer, entries::get);
-        resolver.listMissingKeys().stream().filter(requestedKeys::add).forEach(missingKeys::add);
-        if (!needsAllKeys || resolver.listMissingKeys().isEmpty()) {
-          outcomes.compute(transfer.id(), (_, _) -> resolver.findOutcome());
-        }
-      }
+      missingKeys =
+          transfers.stream()
+              .flatMap(
+                  transfer ->
+                      PaymentResolver.resolveTransfer(transfer, entries::get)
+                          .listMissingKeys()
+                          .stream())
+              .filter(requestedKeys::add)
+              .toList();
     } while (!missingKeys.isEmpty());
-    return outcomes;
+    return entries;
   }
 
   private static boolean isOpen(SubmissionWindow.Answer answer) {
@@ -356,7 +376,7 @@ final class FileSubmission {
   }
 
   private InstructionResult createResult(
-      SubmissionWindow.Answer answer, Map<UUID, Outcome> recordedOutcomes) {
+      SubmissionWindow.Answer answer, @Nullable Outcome recorded) {
     Instruction row = answer.plan().row();
     if (answer.plan() instanceof RowPlan.Withhold plan) {
       return InstructionResult.createUnsent(row, plan.status(), plan.detail());
@@ -364,7 +384,6 @@ final class FileSubmission {
     if (answer.plan() instanceof RowPlan.Refuse plan) {
       return InstructionResult.createRefused(row, plan.refusal());
     }
-    Outcome recorded = recordedOutcomes.get(row.transfer().id());
     return switch (recorded == null || needsReplacementId(row, recorded)
         ? answer.outcome()
         : recorded) {

@@ -33,7 +33,18 @@ import org.jspecify.annotations.Nullable;
  * those of {@link IncomingPayments} do. Thread-safe.
  */
 final class FollowUpProcessor {
+  /**
+   * What remains to be done for a transaction. The steps for one original must run in the message's
+   * order, so that all processes give each return the same index.
+   */
+  record Step(long originalPosition, Supplier<TransactionStatus> action) {
+    static Step createFinished(TransactionStatus status) {
+      return new Step(Entry.NO_POSITION, () -> status);
+    }
+  }
+
   private final BankClient bank;
+  private final FollowUpBindings bindings;
   private final IncomingPayments incoming;
   private final @Nullable KeyPolicy keyPolicy;
   private final Consumer<Outcome> outcomeListener;
@@ -45,6 +56,7 @@ final class FollowUpProcessor {
       IncomingPayments incoming, @Nullable KeyPolicy keyPolicy, Consumer<Outcome> outcomeListener) {
     this.bank = incoming.bank();
     this.incoming = incoming;
+    this.bindings = new FollowUpBindings(bank, incoming.ledger());
     this.keyPolicy = keyPolicy;
     this.outcomeListener = outcomeListener;
   }
@@ -70,6 +82,9 @@ final class FollowUpProcessor {
           "this bank's payments are not recorded under their TxIds, so pass OrgnlUETR; if the"
               + " payment never had one, look up the ID "
               + request.ids().findTransactionKey());
+    }
+    if (uetr != null && !ownOutcomes.value().containsKey(uetr)) {
+      Staleness.requireCurrent(ownOutcomes);
     }
     if (uetr != null
         && !ownOutcomes.value().containsKey(uetr)
@@ -157,9 +172,18 @@ final class FollowUpProcessor {
     return TransactionStatus.createRecorded(incoming.readLatestEntry(payment));
   }
 
-  /** Executes a pacs.004. */
-  TransactionStatus returnPayment(FollowUp order) {
-    TransferReceipt payment = getOriginal(order);
+  /** Finds the original of a pacs.004. */
+  Step prepareReturn(FollowUp order) {
+    FollowUp.Amount amount = requireNonNull(order.returnedAmount());
+    String name =
+        order.returnId().isEmpty() ? "amount=" + amount.minorUnits() : "id=" + order.returnId();
+    TransferReceipt payment = bindOriginal(order, "return," + name);
+    return new Step(
+        payment.getPosition(),
+        () -> returnPayment(order, payment, deriveId("return", payment, name)));
+  }
+
+  private TransactionStatus returnPayment(FollowUp order, TransferReceipt payment, UUID id) {
     TransferReceipt credit = incoming.readLatestEntry(payment);
     FollowUp.Amount amount = requireNonNull(order.returnedAmount());
     if (credit.getResult() != ResultCode.OK) {
@@ -174,15 +198,8 @@ final class FollowUpProcessor {
           "RtrdIntrBkSttlmAmt=%s, expected the original's currency %s"
               .formatted(amount, credit.getTransfer().currency()));
     }
-    UUID id =
-        deriveId(
-            "return",
-            payment,
-            order.returnId().isEmpty()
-                ? "amount=" + amount.minorUnits()
-                : "id=" + order.returnId());
     synchronized (returnCounts) {
-      if (returnCounts.incrementValue(id) > 1) {
+      if (returnCounts.getValue(id) != TransferIdMap.ABSENT) {
         return TransactionStatus.createConflict(
             "another transaction of the message is the same return; give each its own RtrId");
       }
@@ -196,6 +213,12 @@ final class FollowUpProcessor {
                     amount.minorUnits(),
                     order.code().getBytes(UTF_8),
                     bank.getRecoveryCount()));
+    // After a conflict, a later transaction may be the one that the ledger has under this ID.
+    if (!(outcome instanceof Outcome.Conflict)) {
+      synchronized (returnCounts) {
+        returnCounts.incrementValue(id);
+      }
+    }
     boolean isEarlier =
         outcome instanceof Outcome.Saved(TransferReceipt receipt)
             && receipt.getResult() == ResultCode.OK
@@ -208,9 +231,16 @@ final class FollowUpProcessor {
                 : "");
   }
 
-  /** Executes a pacs.002, and returns the status of the reserved payment. */
-  TransactionStatus answerReservation(FollowUp answer, String messageId) {
-    TransferReceipt reservation = getOriginal(answer);
+  /** Finds the original of a pacs.002. */
+  Step prepareAnswer(FollowUp answer, String messageId) {
+    TransferReceipt reservation = bindOriginal(answer, "answer," + messageId);
+    return new Step(
+        reservation.getPosition(), () -> answerReservation(answer, reservation, messageId));
+  }
+
+  /** Returns the status of the reserved payment. */
+  private TransactionStatus answerReservation(
+      FollowUp answer, TransferReceipt reservation, String messageId) {
     boolean isRejection = answer.code().equals(FollowUp.REJECTION_CODE);
     TransferReceipt latest = reservation;
     String note = "";
@@ -235,7 +265,7 @@ final class FollowUpProcessor {
     return switch (status.state()) {
       case FAILED -> isRejection ? status.withState(State.RELEASED) : status;
       case RESERVED -> status.withState(State.STILL_RESERVED);
-      case SETTLED ->
+      case SETTLED, PARTLY_SETTLED ->
           isRejection
               ? status
                   .withState(State.NOT_RELEASED)
@@ -245,9 +275,42 @@ final class FollowUpProcessor {
     };
   }
 
-  private TransferReceipt getOriginal(FollowUp followUp) {
-    TransferReceipt payment =
-        incoming.getPayment(followUp.ids(), followUp.position(), followUp.route());
+  /** Returns the original that the transaction had when it was first executed. */
+  private TransferReceipt bindOriginal(FollowUp followUp, String name) {
+    UUID key = FollowUpBindings.deriveKey(followUp, name);
+    TransferReceipt payment;
+    try {
+      payment =
+          requireOriginal(
+              followUp, incoming.getPayment(followUp.ids(), followUp.position(), followUp.route()));
+    } catch (RefusalException refusal) {
+      Integer boundBankId = bindings.findPayerBankId(key);
+      if (boundBankId == null) {
+        throw refusal;
+      }
+      return requireOriginal(followUp, incoming.getPaymentOfBank(followUp, boundBankId));
+    }
+    int payerBankId = payment.getEntry().getPayerBankId();
+    int boundBankId = bindings.bindKey(key, followUp, payerBankId);
+    return boundBankId == payerBankId
+        ? payment
+        : requireOriginal(followUp, incoming.getPaymentOfBank(followUp, boundBankId));
+  }
+
+  private static TransferReceipt requireOriginal(FollowUp followUp, TransferReceipt payment) {
+    UUID uetr = followUp.ids().findUetr();
+    Transfer transfer = payment.getTransfer();
+    // The payee cannot tell a resend that added a UETR from a transaction that reused the TxId.
+    if (uetr != null
+        && !uetr.equals(transfer.id())
+        && !uetr.equals(transfer.alternateId())
+        && followUp.position() == Entry.NO_POSITION) {
+      throw new RefusalException(
+          State.UNRESOLVED,
+          "NOOR",
+          "the OrgnlTxId names the payment at position=%d, which was not recorded with OrgnlUETR=%s; if a match of the payer's message gives that position, add it as the clearing system reference"
+              .formatted(payment.getPosition(), uetr));
+    }
     String mismatch = followUp.findAmountMismatch(payment);
     if (mismatch != null) {
       throw new RefusalException("AM09", mismatch);

@@ -7,6 +7,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Verified;
 import io.kestrel.command.CommandFailure;
+import io.kestrel.paymentfiles.FollowUpProcessor.Step;
 import io.kestrel.paymentfiles.iso20022.MessageKind;
 import io.kestrel.paymentfiles.iso20022.PaymentIds;
 import io.kestrel.paymentfiles.iso20022.RefusalException;
@@ -14,14 +15,17 @@ import io.kestrel.paymentfiles.iso20022.StatusReportWriter;
 import io.kestrel.paymentfiles.iso20022.TransactionStatus;
 import io.kestrel.paymentfiles.iso20022.TransactionStatus.State;
 import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import java.io.IOException;
 import java.io.Writer;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,7 +33,9 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,9 +46,12 @@ final class FollowUpRun {
   /** Each transaction has up to two keys, and a page's keys fit one look-up. */
   static final int PAGE_TRANSACTION_COUNT = BankClient.MAX_LOOKUP_COUNT / 2;
 
-  private record Task(PaymentIds ids, Supplier<TransactionStatus> action) {}
+  private static final String BLOCKED_NOTE = "not sent, since an earlier transaction is pending";
+
+  private record Task(PaymentIds ids, Supplier<Step> action) {}
 
   private final BankClient bank;
+  private final RowRouter router;
   private final FollowUpProcessor processor;
   private final InstructionSpool spool;
   private final MessageHeader header;
@@ -66,9 +75,10 @@ final class FollowUpRun {
     this.header = header;
     KeyPolicy keyPolicy =
         header.type().kind() == MessageKind.STATUS_REQUEST ? ledger.readStatus().keyPolicy() : null;
+    router = new RowRouter(ledger);
     processor =
         new FollowUpProcessor(
-            new IncomingPayments(bank, ledger, new RowRouter(ledger)), keyPolicy, outcomeListener);
+            new IncomingPayments(bank, ledger, router), keyPolicy, outcomeListener);
   }
 
   /**
@@ -81,17 +91,13 @@ final class FollowUpRun {
     while (spool.hasUnreadInstructions()) {
       List<Task> tasks = readTasks();
       List<TransactionStatus> statuses =
-          stopStatus != null
-              ? Collections.nCopies(tasks.size(), stopStatus)
-              : tasks.stream()
-                  .gather(Gatherers.mapConcurrent(PAGE_TRANSACTION_COUNT, this::runTask))
-                  .toList();
+          stopStatus != null ? Collections.nCopies(tasks.size(), stopStatus) : runTasks(tasks);
       for (int index = 0; index < tasks.size(); index++) {
         TransactionStatus status = statuses.get(index);
         report.writeStatus(tasks.get(index).ids(), null, decorator.apply(status));
         stateCounts.merge(status.state(), 1, Integer::sum);
         if (stopStatus == null && status.state() == State.PENDING) {
-          stopStatus = createPending("not sent, since an earlier transaction is pending");
+          stopStatus = createPending(BLOCKED_NOTE);
         }
       }
     }
@@ -107,15 +113,15 @@ final class FollowUpRun {
               row ->
                   new Task(
                       (Identifiers.Transaction) row.identifiers(),
-                      () -> processor.matchCredit(row)))
+                      () -> Step.createFinished(processor.matchCredit(row))))
           .toList();
     }
     List<FollowUp> page = spool.readFollowUps(PAGE_TRANSACTION_COUNT);
-    Function<FollowUp, TransactionStatus> handler =
+    Function<FollowUp, Step> handler =
         switch (kind) {
-          case RETURN -> processor::returnPayment;
-          case STATUS_REPORT -> answer -> processor.answerReservation(answer, header.messageId());
-          default -> startLookup(page);
+          case RETURN -> processor::prepareReturn;
+          case STATUS_REPORT -> answer -> processor.prepareAnswer(answer, header.messageId());
+          default -> startLookup(page).andThen(Step::createFinished);
         };
     return page.stream()
         .map(followUp -> new Task(followUp.ids(), () -> handler.apply(followUp)))
@@ -144,18 +150,54 @@ final class FollowUpRun {
     return Set.copyOf(readErrorCodes);
   }
 
-  private TransactionStatus runTask(Task task) {
+  /** Finds the originals concurrently, and then runs the steps of each in the message's order. */
+  private List<TransactionStatus> runTasks(List<Task> tasks) {
+    router.discardDirectory();
+    List<Step> steps =
+        tasks.stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    PAGE_TRANSACTION_COUNT, task -> runAction(task.action(), Step::createFinished)))
+            .toList();
+    Map<Integer, TransactionStatus> statusesByIndex = new TreeMap<>();
+    IntStream.range(0, steps.size())
+        .boxed()
+        .collect(Collectors.groupingBy(index -> steps.get(index).originalPosition()))
+        .values()
+        .stream()
+        .gather(
+            Gatherers.mapConcurrent(PAGE_TRANSACTION_COUNT, indexes -> runSteps(steps, indexes)))
+        .forEachOrdered(statusesByIndex::putAll);
+    return List.copyOf(statusesByIndex.values());
+  }
+
+  /** A step after a pending one is not run, since it could overtake that. */
+  private Map<Integer, TransactionStatus> runSteps(List<Step> steps, List<Integer> indexes) {
+    Map<Integer, TransactionStatus> statusesByIndex = new HashMap<>();
+    boolean isBlocked = false;
+    for (int index : indexes) {
+      Step step = steps.get(index);
+      TransactionStatus status =
+          isBlocked ? createPending(BLOCKED_NOTE) : runAction(step.action(), Function.identity());
+      isBlocked = status.state() == State.PENDING && step.originalPosition() != Entry.NO_POSITION;
+      statusesByIndex.put(index, status);
+    }
+    return statusesByIndex;
+  }
+
+  private <T> T runAction(Supplier<T> action, Function<TransactionStatus, T> onFailure) {
     try {
-      return task.action().get();
+      return action.get();
     } catch (RefusalException refusal) {
-      return refusal.toStatus();
+      return onFailure.apply(refusal.toStatus());
     } catch (CompletionException exception) {
       if (exception.getCause() instanceof KestrelException cause) {
         readErrorCodes.add(cause.getCode());
       }
-      return createPending("unknown: " + requireNonNull(exception.getCause()).getMessage());
+      return onFailure.apply(
+          createPending("unknown: " + requireNonNull(exception.getCause()).getMessage()));
     } catch (CommandFailure failure) {
-      return createPending("unknown: " + failure.getMessage());
+      return onFailure.apply(createPending("unknown: " + failure.getMessage()));
     }
   }
 

@@ -4,6 +4,7 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
+import io.kestrel.client.internal.legacy.LegacyReferences;
 import io.kestrel.command.Staleness;
 import io.kestrel.paymentfiles.iso20022.RefusalException;
 import io.kestrel.paymentfiles.iso20022.Route;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletionException;
+import java.util.function.IntSupplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +37,20 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
    */
   TransferReceipt getPayment(Identifiers.Transaction ids, long position, Route route) {
     router.requireBank(route.payee(), bank.getBankId());
-    TransferReceipt payment = resolveIdentifiers(ids, position, route.payer());
+    TransferReceipt payment =
+        resolveIdentifiers(ids, position, () -> router.getBankId(route.payer()));
     router.requireBank(route.payer(), payment.getEntry().getPayerBankId());
+    return requireStatedAccounts(payment, route);
+  }
+
+  /** Like {@link #getPayment}, for a payer that is known without the directory. */
+  TransferReceipt getPaymentOfBank(FollowUp followUp, int payerBankId) {
+    return requireStatedAccounts(
+        resolveIdentifiers(followUp.ids(), followUp.position(), () -> payerBankId),
+        followUp.route());
+  }
+
+  private static TransferReceipt requireStatedAccounts(TransferReceipt payment, Route route) {
     Transfer transfer = payment.getTransfer();
     if (route.payer().selectAccount(transfer.payerAccount()) != transfer.payerAccount()
         || route.payee().selectAccount(transfer.payeeAccount()) != transfer.payeeAccount()) {
@@ -60,7 +74,7 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
 
   /** Every identifier that names a payment to this bank must name the same one. */
   private TransferReceipt resolveIdentifiers(
-      Identifiers.Transaction ids, long position, Route.Side payer) {
+      Identifiers.Transaction ids, long position, IntSupplier payerBankId) {
     TransferReceipt positioned =
         position == Entry.NO_POSITION ? null : findByPosition(ids, position);
     List<TransferReceipt> payments =
@@ -68,7 +82,7 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
             ? Optional.ofNullable(positioned).stream().toList()
             : findByKeys(
                 positioned == null
-                    ? router.getBankId(payer)
+                    ? payerBankId.getAsInt()
                     : positioned.getEntry().getPayerBankId(),
                 ids.listKeys());
     if (payments.stream().allMatch(payment -> ids.hasOtherUetr(payment.getTransfer()))) {
@@ -76,6 +90,9 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
           "NOOR",
           "bank %d has received no payment or reservation with these identifiers from this payer"
               .formatted(bank.getBankId()));
+    }
+    if (payments.size() == 2 && isReusedTxId(payments.getFirst(), payments.getLast())) {
+      payments = payments.subList(0, 1);
     }
     List<Long> positions =
         Stream.concat(payments.stream(), Stream.ofNullable(positioned))
@@ -90,6 +107,13 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
               .formatted(positions));
     }
     return payments.getFirst();
+  }
+
+  /** A bank that keys on UETRs alone may reuse a TxId that a release before 0.4.0 has paid. */
+  private static boolean isReusedTxId(TransferReceipt uetrPayment, TransferReceipt txIdPayment) {
+    return uetrPayment.getTransfer().alternateId() == null
+        && txIdPayment.getPosition() < uetrPayment.getPosition()
+        && LegacyReferences.mayBeDerived(txIdPayment.getTransfer());
   }
 
   /** The reads start together, so they share the wait for a current ledger. */

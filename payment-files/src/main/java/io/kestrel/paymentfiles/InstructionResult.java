@@ -47,6 +47,8 @@ public record InstructionResult(
     SETTLED,
     /** The money moved before this run. */
     ALREADY_SETTLED,
+    /** The payee committed part of the reservation. */
+    PARTLY_SETTLED,
     FAILED,
     CANCELLED,
     CONFLICT,
@@ -94,7 +96,8 @@ public record InstructionResult(
               + "it has the UETR of %s, whose details cannot be compared; remove the transaction if it is that payment, or else give it both a new TxId and a new UETR"
                   .formatted(describeEntry(receipt)));
     }
-    if (receipt.getResult() == ResultCode.CANCELLED) {
+    TransactionStatus recorded = TransactionStatus.createRecorded(receipt);
+    if (recorded.state() == TransactionStatus.State.CANCELLED) {
       return new InstructionResult(
           instruction,
           Status.CANCELLED,
@@ -103,18 +106,17 @@ public record InstructionResult(
           "",
           "cancelled on " + getChainTime(receipt));
     }
-    if (receipt.getResult() == ResultCode.RESERVED) {
+    if (recorded.state() != TransactionStatus.State.SETTLED) {
+      Status status =
+          switch (recorded.state()) {
+            case RESERVED -> Status.RESERVED;
+            case PARTLY_SETTLED -> Status.PARTLY_SETTLED;
+            case CONFLICT -> Status.CONFLICT;
+            case FAILED -> Status.FAILED;
+            default -> throw new IllegalStateException("an entry has state=" + recorded.state());
+          };
       return new InstructionResult(
-          instruction,
-          Status.RESERVED,
-          receipt,
-          match,
-          "",
-          TransactionStatus.createRecorded(receipt).notes().getFirst());
-    }
-    if (receipt.getResult() != ResultCode.OK) {
-      return new InstructionResult(
-          instruction, Status.FAILED, receipt, match, "", receipt.getResult().getName());
+          instruction, status, receipt, match, "", recorded.notes().getFirst());
     }
     if (!isEarlier) {
       return new InstructionResult(instruction, Status.SETTLED, receipt, match, "", "");
@@ -167,7 +169,7 @@ public record InstructionResult(
         .formatted(
             receipt.getTransfer().id(),
             receipt.getPosition(),
-            receipt.getResult() == ResultCode.OK
+            receipt.getResult() == ResultCode.OK || receipt.getResult() == ResultCode.GROUP_SETTLED
                 ? "settled"
                 : "not paid: " + receipt.getResult().getName(),
             getChainTime(receipt));

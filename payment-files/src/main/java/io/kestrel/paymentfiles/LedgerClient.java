@@ -13,6 +13,7 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,9 @@ public interface LedgerClient {
    */
   Directory readDirectory(boolean mustBeCurrent);
 
+  /** Reads the directory anew, unless the ledger is known to be stale. */
+  Directory confirmDirectory();
+
   /** Finds the commit, rejection or expiry of the reservation at {@code position}. */
   Optional<TransferReceipt> findReservationEnd(long position);
 
@@ -53,6 +57,18 @@ public interface LedgerClient {
   void chooseKeyPolicy(KeyPolicy policy);
 
   CompletableFuture<Outcome> submit(Transfer transfer);
+
+  /**
+   * Submits a transfer that the directory has routed. A request leaves only while a recent
+   * directory passes {@code isRouteValid}, which must not block.
+   */
+  CompletableFuture<Outcome> submitRouted(Transfer transfer, Predicate<Directory> isRouteValid);
+
+  /**
+   * Sends nothing. The outcome is a refusal only if no earlier submission of this client can record
+   * a key of {@code transfer}.
+   */
+  CompletableFuture<Outcome> refuseTransfer(Transfer transfer);
 
   /** Returns the entry that has each of any number of keys, be it a duplicate or a claim. */
   Map<UUID, TransferReceipt> findEntries(List<UUID> keys);

@@ -6,7 +6,6 @@ import io.kestrel.client.BankIdentity;
 import io.kestrel.client.Directory;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.command.Staleness;
 import io.kestrel.paymentfiles.iso20022.StatusReportWriter;
 import io.kestrel.paymentfiles.iso20022.TransactionStatus.State;
 import io.kestrel.protocol.api.ErrorCode;
@@ -29,6 +28,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.commons.io.output.StringBuilderWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -100,7 +100,7 @@ public final class MessageService implements AutoCloseable {
     cache = new BankStateCache(bank);
     lookups =
         new LookupBatcher(
-            new SdkLedgerClient(bank)::readPage,
+            new SdkLedgerClient(bank, cache)::readPage,
             CompletableFuture.delayedExecutor(
                 LOOKUP_LINGER_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread));
   }
@@ -119,13 +119,21 @@ public final class MessageService implements AutoCloseable {
       return rejectMessage(message, message.errors);
     }
     try (BankCall call = bank.beginCall(List.of())) {
-      LedgerClient ledger = new CachedClient(call.getClient(), outcomeListener);
       if (header.ordersPayments(message.options)) {
-        return submitPayments(ledger, message, header);
+        return submitPayments(new CachedClient(call.getClient(), outcomeListener), message, header);
       }
       Writer report = new StringBuilderWriter();
+      // The entry that binds a follow-up is no outcome of its transaction.
+      LedgerClient followUpLedger =
+          new CachedClient(
+              call.getClient(),
+              outcome -> {
+                if (!SubmissionWindow.isFinal(outcome)) {
+                  outcomeListener.accept(outcome);
+                }
+              });
       FollowUpRun run =
-          new FollowUpRun(call.getClient(), ledger, message.spool, header, outcomeListener);
+          new FollowUpRun(call.getClient(), followUpLedger, message.spool, header, outcomeListener);
       Set<State> states = run.writeReport(report, status -> status).keySet();
       return new Answer(report.toString(), states, run.getReadErrorCodes());
     } catch (InputException exception) {
@@ -169,10 +177,9 @@ public final class MessageService implements AutoCloseable {
   /** The client of one message. */
   private final class CachedClient extends SdkLedgerClient {
     private final Consumer<Outcome> outcomeListener;
-    private BankStateCache.@Nullable Snapshot snapshot;
 
     CachedClient(BankClient callClient, Consumer<Outcome> outcomeListener) {
-      super(callClient);
+      super(callClient, cache);
       this.outcomeListener = outcomeListener;
     }
 
@@ -182,33 +189,18 @@ public final class MessageService implements AutoCloseable {
       return Duration.ZERO;
     }
 
-    private BankStateCache.Snapshot getSnapshot() {
-      if (snapshot == null) {
-        snapshot = cache.getSnapshot();
-      }
-      return snapshot;
-    }
-
-    /** Reports no staleness, since the SDK refuses a submission without a quorum. */
+    /** Reports no staleness, since {@link #submitRouted} sends nothing by a stale directory. */
     @Override
     public BankStatus readStatus() {
-      BankIdentity identity = getSnapshot().identity();
+      BankStateCache.Snapshot snapshot = getSnapshot();
+      BankIdentity identity = snapshot.identity();
       return new BankStatus(
-          getSnapshot().directory().checkpoint().size(),
+          snapshot.directory().checkpoint().size(),
           null,
           identity.isMigrated()
               ? OptionalLong.of(identity.migrationPosition())
               : OptionalLong.empty(),
           identity.keyPolicy());
-    }
-
-    @Override
-    public Directory readDirectory(boolean mustBeCurrent) {
-      if (mustBeCurrent) {
-        snapshot = cache.readSnapshot();
-        Staleness.requireCurrent(snapshot.directory());
-      }
-      return getSnapshot().directory().value();
     }
 
     @Override
@@ -219,17 +211,23 @@ public final class MessageService implements AutoCloseable {
     @Override
     public void chooseKeyPolicy(KeyPolicy policy) {
       super.chooseKeyPolicy(policy);
-      snapshot = cache.readSnapshot();
+      readSnapshot();
     }
 
     @Override
     public CompletableFuture<Outcome> submit(Transfer transfer) {
-      return super.submit(transfer)
-          .thenApply(
-              outcome -> {
-                outcomeListener.accept(outcome);
-                return outcome;
-              });
+      return super.submit(transfer).thenApply(this::reportOutcome);
+    }
+
+    @Override
+    public CompletableFuture<Outcome> submitRouted(
+        Transfer transfer, Predicate<Directory> isRouteValid) {
+      return super.submitRouted(transfer, isRouteValid).thenApply(this::reportOutcome);
+    }
+
+    private Outcome reportOutcome(Outcome outcome) {
+      outcomeListener.accept(outcome);
+      return outcome;
     }
   }
 }

@@ -139,13 +139,14 @@ public final class PaymentFile implements Closeable {
     if (writerFactory instanceof MessageHeader header && !header.ordersPayments(options)) {
       return runFollowUps(bank, header, receipts, output);
     }
-    try (RunLock lock = new RunLock(stateFile, spool.getIdSetHash());
+    try (BankStateCache cache = new BankStateCache(bank);
+        RunLock lock = new RunLock(stateFile, spool.getIdSetHash());
         RunLock machineLock =
             RunLock.createForMachine(networkId, bank.getBankId(), spool.getIdSetHash())) {
       if (lock.waitForOtherRun(bank.getTimeout(), output)) {
         machineLock.waitForOtherRun(bank.getTimeout(), output);
       }
-      return submit(new SdkLedgerClient(bank), earlierPayments, receipts, output);
+      return submit(new SdkLedgerClient(bank, cache), earlierPayments, receipts, output);
     }
   }
 
@@ -155,12 +156,13 @@ public final class PaymentFile implements Closeable {
       @Nullable ReceiptDirectory receipts,
       OutputOptions output)
       throws IOException {
-    try (ResultFile result = new ResultFile(resultFile)) {
+    try (ResultFile result = new ResultFile(resultFile);
+        BankStateCache cache = new BankStateCache(bank)) {
       Map<TransactionStatus.State, Integer> stateCounts;
       Path writtenFile;
       try {
         stateCounts =
-            new FollowUpRun(bank, new SdkLedgerClient(bank), spool, header, _ -> {})
+            new FollowUpRun(bank, new SdkLedgerClient(bank, cache), spool, header, _ -> {})
                 .writeReport(
                     result.getWriter(),
                     status ->

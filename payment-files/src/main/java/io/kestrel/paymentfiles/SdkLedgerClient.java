@@ -8,6 +8,7 @@ import io.kestrel.client.ReservationStatus;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
 import io.kestrel.command.Staleness;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
@@ -19,13 +20,25 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Reaches the ledger through the SDK. */
 class SdkLedgerClient implements LedgerClient {
+  private static final Outcome OUTDATED_ROUTE =
+      new Outcome.Refused(
+          ErrorCode.BEHIND,
+          "not sent, since no recent directory confirms its route; submit it again");
+
   private final BankClient bank;
   private final LookupSizer lookupSizer = new LookupSizer(System::nanoTime);
+  private final BankStateCache cache;
 
-  SdkLedgerClient(BankClient bank) {
+  /** The one that this client has used last. Guarded by this. */
+  private BankStateCache.@Nullable Snapshot snapshot;
+
+  SdkLedgerClient(BankClient bank, BankStateCache cache) {
+    this.cache = cache;
     // EarlierPayments holds the possible resends, and also compares their EndToEndIds.
     this.bank = bank.withConfirmedNew();
   }
@@ -53,13 +66,30 @@ class SdkLedgerClient implements LedgerClient {
     return bank.getBankId();
   }
 
+  /** Keeps a stale snapshot, since each further read would wait for a quorum too. */
+  final synchronized BankStateCache.Snapshot getSnapshot() {
+    if (snapshot == null || !snapshot.isStale()) {
+      snapshot = cache.getSnapshot();
+    }
+    return snapshot;
+  }
+
+  final synchronized BankStateCache.Snapshot readSnapshot() {
+    snapshot = cache.readSnapshot();
+    return snapshot;
+  }
+
   @Override
   public Directory readDirectory(boolean mustBeCurrent) {
-    Verified<Directory> directory = bank.getDirectory().join();
-    if (mustBeCurrent) {
-      Staleness.requireCurrent(directory);
-    }
-    return directory.value();
+    return mustBeCurrent
+        ? Staleness.requireCurrent(readSnapshot().directory())
+        : getSnapshot().directory().value();
+  }
+
+  @Override
+  public Directory confirmDirectory() {
+    BankStateCache.Snapshot known = getSnapshot();
+    return (known.isStale() ? known : readSnapshot()).directory().value();
   }
 
   @Override
@@ -80,6 +110,52 @@ class SdkLedgerClient implements LedgerClient {
   @Override
   public CompletableFuture<Outcome> submit(Transfer transfer) {
     return bank.submit(transfer);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> submitRouted(
+      Transfer transfer, Predicate<Directory> isRouteValid) {
+    return submitRoutedUntil(
+        transfer, isRouteValid, System.nanoTime() + bank.getTimeout().toNanos(), bank);
+  }
+
+  /** A refresh can be late without an outage, so a transfer that missed it waits for the next. */
+  private CompletableFuture<Outcome> submitRoutedUntil(
+      Transfer transfer, Predicate<Directory> isRouteValid, long deadlineNanos, BankClient client) {
+    return client
+        .submitWhile(
+            transfer,
+            () -> {
+              Directory directory = cache.findRecentDirectory();
+              return directory != null && isRouteValid.test(directory);
+            })
+        .thenCompose(
+            outcome -> {
+              if (!(outcome instanceof Outcome.Refused refused)
+                  || refused.code() != ErrorCode.BEHIND) {
+                return CompletableFuture.completedFuture(outcome);
+              }
+              return cache
+                  .shareRead()
+                  .handle(
+                      (read, failure) ->
+                          failure == null
+                              && !read.isStale()
+                              && isRouteValid.test(read.directory().value()))
+                  .thenCompose(
+                      isValid -> {
+                        Duration timeout = Duration.ofNanos(deadlineNanos - System.nanoTime());
+                        return isValid && timeout.compareTo(Retries.INTERVAL) > 0
+                            ? submitRoutedUntil(
+                                transfer, isRouteValid, deadlineNanos, bank.withTimeout(timeout))
+                            : CompletableFuture.completedFuture(OUTDATED_ROUTE);
+                      });
+            });
+  }
+
+  @Override
+  public CompletableFuture<Outcome> refuseTransfer(Transfer transfer) {
+    return bank.submitWhile(transfer, () -> false);
   }
 
   @Override

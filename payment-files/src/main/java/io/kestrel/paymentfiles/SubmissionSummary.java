@@ -22,6 +22,7 @@ final class SubmissionSummary {
       int transferCount,
       int settledCount,
       int alreadySettledCount,
+      int partlySettledCount,
       int failedCount,
       int cancelledCount,
       int conflictCount,
@@ -96,6 +97,7 @@ final class SubmissionSummary {
         transferCount,
         getPaidCount(),
         getCount(InstructionResult.Status.ALREADY_SETTLED),
+        getCount(InstructionResult.Status.PARTLY_SETTLED),
         getCount(InstructionResult.Status.FAILED),
         getCount(InstructionResult.Status.CANCELLED),
         getCount(InstructionResult.Status.CONFLICT),
@@ -127,6 +129,10 @@ final class SubmissionSummary {
         (isMixed() ? "The ledger does not show that this file paid them. " : "")
             + "If they are new payments, they are unpaid: submit only them, with new IDs or a new"
             + " --batch.");
+    appendProblem(
+        text,
+        InstructionResult.Status.PARTLY_SETTLED,
+        "That is final: the rest of each amount is released, and not paid.");
     appendProblem(
         text,
         InstructionResult.Status.FAILED,

@@ -44,6 +44,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -108,6 +109,22 @@ final class SimulatedLedger {
     @Override
     public Directory readDirectory(boolean mustBeCurrent) {
       return new Directory(0, List.of());
+    }
+
+    @Override
+    public Directory confirmDirectory() {
+      return readDirectory(/* mustBeCurrent= */ false);
+    }
+
+    @Override
+    public CompletableFuture<Outcome> submitRouted(
+        Transfer transfer, Predicate<Directory> isRouteValid) {
+      return isRouteValid.test(confirmDirectory()) ? submit(transfer) : refuseTransfer(transfer);
+    }
+
+    @Override
+    public CompletableFuture<Outcome> refuseTransfer(Transfer transfer) {
+      return CompletableFuture.completedFuture(new Outcome.Refused(ErrorCode.BEHIND, ""));
     }
 
     @Override

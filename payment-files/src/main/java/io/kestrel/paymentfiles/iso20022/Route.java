@@ -21,7 +21,7 @@ public record Route(Side payer, Side payee) implements Encodable {
    * An agent's element, such as {@code InstdAgt}, with those of its identifiers that a directory
    * can list.
    */
-  record Agent(String element, List<AgentId> ids) implements Encodable {
+  public record Agent(String element, List<AgentId> ids) implements Encodable {
     static Agent decode(ByteReader reader) {
       return new Agent(
           reader.readString(MAX_NAME_BYTES), reader.readList(MAX_AGENT_COUNT, AgentId::decode));
@@ -110,6 +110,16 @@ public record Route(Side payer, Side payee) implements Encodable {
       }
     }
 
+    /** Returns whether {@link #requireBank} passes. */
+    public boolean mayBeBank(Directory directory, int bankId) {
+      try {
+        requireBank(directory, bankId);
+        return true;
+      } catch (RefusalException _) {
+        return false;
+      }
+    }
+
     /** Returns the refusal for a side that the directory does not list. */
     public RefusalException createUnlistedRefusal(TransactionStatus.State state) {
       return new RefusalException(
@@ -119,8 +129,21 @@ public record Route(Side payer, Side payee) implements Encodable {
               + ", expected a BIC or a clearing member ID of 'kestrel directory list'");
     }
 
+    /** Returns whether a new listing could change how {@code directory} resolves this side. */
+    public boolean hasUnlistedAgent(Directory directory) {
+      return agents.stream()
+          .flatMap(agent -> agent.ids.stream())
+          .anyMatch(id -> !directory.isListed(id));
+    }
+
+    /** Returns the name of the element that names the bank, or an empty string. */
+    public String getAgentElement() {
+      return hasAgent() ? agents.getFirst().element : "";
+    }
+
+    /** The holder of an account does not stand in for the settling agent. */
     private boolean hasListedAgent(Directory directory) {
-      return agents.stream().anyMatch(agent -> agent.findBank(directory) != null);
+      return hasAgent() && agents.getFirst().findBank(directory) != null;
     }
 
     private long resolveAccount(Directory directory, String currency) {

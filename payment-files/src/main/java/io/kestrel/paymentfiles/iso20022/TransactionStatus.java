@@ -68,12 +68,12 @@ public record TransactionStatus(
     return createUnrecorded(State.CONFLICT, "AM05", note);
   }
 
-  /** {@code receipt} is that of a payment, a return, an open reservation or a reservation's end. */
+  /** Maps any entry that is no duplicate to a status. Every other mapping is derived from it. */
   public static TransactionStatus createRecorded(TransferReceipt receipt) {
     ResultCode result = receipt.getResult();
     Transfer transfer = receipt.getTransfer();
     ReservationRef reservation = transfer.findReservation();
-    if (result == ResultCode.OK) {
+    if (result == ResultCode.OK || result == ResultCode.GROUP_SETTLED) {
       return reservation == null || reservation.amount() == transfer.amount()
           ? new TransactionStatus(State.SETTLED, "", receipt, List.of())
           : new TransactionStatus(
@@ -93,6 +93,10 @@ public record TransactionStatus(
           "",
           receipt,
           List.of("reserved until " + Instant.ofEpochMilli(deadlineMillis)));
+    }
+    if (result == ResultCode.MIGRATED || result == ResultCode.KEY_POLICY_SET) {
+      return createConflict(
+          "the ID is that of the bank's migration, at position=" + receipt.getPosition());
     }
     return new TransactionStatus(
         result == ResultCode.CANCELLED ? State.CANCELLED : State.FAILED,

@@ -1,0 +1,99 @@
+package io.kestrel.paymentfiles;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.kestrel.client.BankClient;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.PaymentKeys;
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.Verified;
+import io.kestrel.command.CommandFailure;
+import io.kestrel.command.Staleness;
+import io.kestrel.paymentfiles.iso20022.RefusalException;
+import io.kestrel.paymentfiles.iso20022.TransactionStatus;
+import io.kestrel.protocol.directory.AgentId;
+import io.kestrel.protocol.transfer.Action;
+import io.kestrel.protocol.transfer.Transfer;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records for which payer's bank a pacs.004 or a pacs.002 was first executed, so that no change of
+ * the directory leads its resend to another bank's payment. A binding is a cancellation of a key
+ * that depends only on the message, with that bank in its reference. Calls block, and throw as
+ * those of {@link IncomingPayments} do. Thread-safe.
+ */
+record FollowUpBindings(BankClient bank, LedgerClient ledger) {
+  private static final String REFERENCE_PREFIX = "payer_bank=";
+  private static final Pattern REFERENCE = Pattern.compile(REFERENCE_PREFIX + "([0-9]{1,10})");
+
+  /** {@code name} tells the follow-ups of one original apart. */
+  static UUID deriveKey(FollowUp followUp, String name) {
+    List<String> payerIds =
+        followUp.route().payer().agents().stream()
+            .limit(1)
+            .flatMap(agent -> agent.ids().stream())
+            .map(AgentId::text)
+            .toList();
+    return PaymentKeys.deriveKey(
+        "follow-up",
+        String.join(
+            ";",
+            String.join(",", payerIds),
+            followUp.ids().listKeys().stream().map(UUID::toString).collect(Collectors.joining(",")),
+            Long.toString(followUp.position()),
+            Long.toString(followUp.route().payer().statedAccount()),
+            name));
+  }
+
+  /** Returns the bank to which {@code key} is bound, or null. */
+  @Nullable Integer findPayerBankId(UUID key) {
+    Verified<Map<UUID, TransferReceipt>> entries =
+        Retries.awaitRead(() -> bank.findEntries(List.of(key)), bank.getTimeout());
+    TransferReceipt binding = entries.value().get(key);
+    if (binding == null) {
+      Staleness.requireCurrent(entries);
+      return null;
+    }
+    return parseBankId(binding);
+  }
+
+  /** Binds {@code key} to {@code payerBankId} unless it is bound, and returns its bank. */
+  int bindKey(UUID key, FollowUp followUp, int payerBankId) {
+    Transfer binding =
+        new Transfer(
+                key,
+                0,
+                0,
+                0,
+                Transfer.NO_CURRENCY,
+                (REFERENCE_PREFIX + payerBankId).getBytes(US_ASCII))
+            .withAction(Action.CANCELLATION);
+    Outcome outcome =
+        ledger
+            .submitRouted(
+                binding, directory -> followUp.route().payer().mayBeBank(directory, payerBankId))
+            .join();
+    return switch (outcome) {
+      case Outcome.Saved(TransferReceipt receipt) -> parseBankId(receipt);
+      case Outcome.Conflict(TransferReceipt receipt) -> parseBankId(receipt);
+      default -> throw new CommandFailure(InstructionResult.describePending(outcome));
+    };
+  }
+
+  private static int parseBankId(TransferReceipt binding) {
+    Matcher reference = REFERENCE.matcher(new String(binding.getTransfer().reference(), US_ASCII));
+    if (!reference.matches()) {
+      throw new RefusalException(
+          TransactionStatus.State.CONFLICT,
+          "AM05",
+          "the transaction's key is recorded as " + InstructionResult.describeEntry(binding));
+    }
+    return Integer.parseInt(reference.group(1));
+  }
+}
