@@ -13,6 +13,9 @@ The missing bytes then read as a torn write, which every store handles. Snapshot
 
 `SimulatedDisk` now keeps the bytes of a failed sync readable and not durable. Half of the campaign's full disks fail in that way.
 
+**An independent, model-run test of the fix** found two remainders. The first start after the pool had space again often failed, because its sync got an error that no process had read yet; that sync is now repeated once.
+By reading, a second thread could seal a segment after the first one's sync had failed; `RecordFile` now fails every later sync. `FailedSyncTest` has both.
+
 **Cost.** A start reads the log from the disk instead of the cache, as after a reboot.
 
 **Tests.** `EntryStoreTest.entriesOfAFailedSyncAreWrittenAgainAfterARestart`, `WriteAheadLogTest.replayedRecordsAreOnTheDiskAlsoAfterAFailedSync`, `EpochKeyStoreTest.listsNoKeyWhoseSyncFailed`.

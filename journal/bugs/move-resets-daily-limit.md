@@ -19,6 +19,8 @@
 **Fix.** Under rules version 5, the two bytes that hold a failed command's operation index hold a successful one's `lagDayCount`. That is 0 unless the network has reached a later day, so nearly all entries are unchanged, and every reader of 0.4.0 decodes them.
 One function corrects the totals for all three causes, by the later of the two days.
 
+**Limit.** The network time is that of a majority. In a network of two regions it is the slower one's, so nothing tells which clock is right.
+
 **Cost.** A rules version. The bug stays in a network until it activates version 5.
 
 **Tests.** `MovedBankLimitTest.commandOfARegionWithSlowClocksGivesNoSecondAllowance`. The same case under rules 4 is an expected failure.

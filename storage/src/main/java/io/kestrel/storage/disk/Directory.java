@@ -1,5 +1,6 @@
 package io.kestrel.storage.disk;
 
+import java.io.UncheckedIOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,13 @@ public interface Directory {
    */
   default void reloadFromDisk(String name) {
     try (DiskFile file = openForWriting(name)) {
-      file.sync();
+      try {
+        file.sync();
+      } catch (UncheckedIOException _) {
+        // This may be the first report of an earlier failure. Nobody has confirmed those bytes, and
+        // the eviction drops them.
+        file.sync();
+      }
     }
     evictFromCache(name);
   }

@@ -3,8 +3,11 @@ package io.kestrel.storage.disk;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An append-only file of frames whose records are all visited when it is opened. It ends at the
@@ -16,6 +19,9 @@ public final class RecordFile implements AutoCloseable {
   private ByteWriter buffer = new ByteWriter(0);
   private long size;
   private long syncedSize;
+
+  /** A later sync would succeed without the bytes that this one lost. Guarded by syncLock. */
+  private @Nullable UncheckedIOException syncFailure;
 
   /** Opens or creates the file, and passes each intact record to {@code visitor}. */
   public RecordFile(Directory directory, String name, Consumer<ByteReader> visitor) {
@@ -32,7 +38,7 @@ public final class RecordFile implements AutoCloseable {
         if (size < file.getSize()) {
           // Without the sync, a power loss could bring dropped records back behind new ones.
           file.truncate(size);
-          file.sync();
+          syncFile();
         }
       }
     }
@@ -107,7 +113,7 @@ public final class RecordFile implements AutoCloseable {
     synchronized (syncLock) {
       long currentSize = getSize();
       if (currentSize > syncedSize) {
-        file.sync();
+        syncFile();
         syncedSize = currentSize;
       }
     }
@@ -122,6 +128,18 @@ public final class RecordFile implements AutoCloseable {
   public void close() {
     try (file) {
       sync();
+    }
+  }
+
+  private void syncFile() {
+    if (syncFailure != null) {
+      throw new UncheckedIOException(syncFailure.getMessage(), new IOException(syncFailure));
+    }
+    try {
+      file.sync();
+    } catch (UncheckedIOException exception) {
+      syncFailure = exception;
+      throw exception;
     }
   }
 }

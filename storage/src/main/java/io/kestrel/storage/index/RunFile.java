@@ -108,6 +108,15 @@ final class RunFile implements AutoCloseable {
 
   /** Passes the index of each key that this run may have to {@code onMatch}. */
   void probeFilters(Probe probe, IntConsumer onMatch) {
+    try {
+      probeMappedFilters(probe, onMatch);
+    } catch (InternalError error) {
+      // The JVM reports a failed read of a mapped page in this way.
+      throw new VerificationException("cannot read the filters of %s: %s".formatted(name, error));
+    }
+  }
+
+  private void probeMappedFilters(Probe probe, IntConsumer onMatch) {
     int keyCount = header.rowCount() == 0 ? 0 : probe.keyIndexes.length;
     for (int first = 0; first < keyCount; first += PROBE_GROUP_SIZE) {
       int count = Math.min(PROBE_GROUP_SIZE, keyCount - first);
@@ -186,7 +195,7 @@ final class RunFile implements AutoCloseable {
     file.close();
   }
 
-  /** A filter's first use reads it from the file, since a bad sector under a mapping is fatal. */
+  /** A filter's first use reads it from the file and verifies it. */
   private void locateLines(Probe probe, int firstKey, int count) {
     int lastPartition = isFilterVerified.length - 1;
     int filterBytes = header.getFilterBytes(0);

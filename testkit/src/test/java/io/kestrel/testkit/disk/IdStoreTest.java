@@ -159,17 +159,27 @@ class IdStoreTest {
     assertThat(harness.listPaths(".tmp")).isEmpty();
   }
 
+  /** A mapped page beyond the end of its file fails as one on a bad sector does. */
+  @Test
+  void unreadableMappedFilterIsDamage(@TempDir Path path) {
+    Directory directory = FileSystemDirectory.create(path);
+    try (FileIdStore store = openStore(directory)) {
+      store.reset(0);
+      appendEntries(store, 0, 64);
+      runMaintenance(store);
+      assertLookups(store, 64);
+      try (DiskFile file = directory.openForWriting(directory.listFiles(".run").getFirst())) {
+        file.truncate(0);
+      }
+
+      assertThat(store.findPositions(createKeys(0, 64))).containsOnly(TransferIdIndex.UNRESOLVED);
+    }
+  }
+
   @Test
   void mappedFilterThatIsZeroedAfterItsVerificationMakesNoIdAbsent(@TempDir Path path) {
     Directory directory = FileSystemDirectory.create(path);
-    try (FileIdStore store =
-        new FileIdStore(
-            directory,
-            SimulatedStorage.SETTINGS.runLayout(),
-            (_, _) -> PackedEntries.copyOf(List.of()),
-            (_, _) -> MerkleHashes.EMPTY_ROOT,
-            new StorageThreads(_ -> Runnable::run, Runnable::run),
-            1)) {
+    try (FileIdStore store = openStore(directory)) {
       store.reset(0);
       appendEntries(store, 0, 64);
       runMaintenance(store);
@@ -312,5 +322,15 @@ class IdStoreTest {
       case 2 -> new TransferKey(Integer.MAX_VALUE, -1, bits);
       default -> new TransferKey(Integer.MIN_VALUE, position << 26, 0);
     };
+  }
+
+  private static FileIdStore openStore(Directory directory) {
+    return new FileIdStore(
+        directory,
+        SimulatedStorage.SETTINGS.runLayout(),
+        (_, _) -> PackedEntries.copyOf(List.of()),
+        (_, _) -> MerkleHashes.EMPTY_ROOT,
+        new StorageThreads(_ -> Runnable::run, Runnable::run),
+        1);
   }
 }
