@@ -19,6 +19,7 @@ import io.kestrel.protocol.receipt.BalanceStatement;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.receipt.ClosedDay;
 import io.kestrel.protocol.receipt.ProvenRange;
+import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.receipt.SettlementQuery;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -216,9 +217,29 @@ public abstract sealed class AccountReader extends PrincipalClient
     return runSettlementRead(reader -> reader.readReturns(position));
   }
 
+  @Override
+  final CompletableFuture<Receipt> selectExportedProof(EntryReceipt receipt) {
+    if (!(receipt instanceof TransferReceipt transfer) || !transfer.predatesResend()) {
+      return super.selectExportedProof(receipt);
+    }
+    return getEntry(receipt.getPosition())
+        .thenApply(
+            renewed -> {
+              long size = renewed.value().getCheckpoint().size();
+              if (size < transfer.getResendEnd()) {
+                throw new KestrelException(
+                    Failures.create(
+                        ErrorCode.BEHIND,
+                        "the read has ledgerSize=%d, expected at least the resend's %d"
+                            .formatted(size, transfer.getResendEnd())));
+              }
+              return renewed.value().getProof();
+            });
+  }
+
   /** Reads the state of a group in the reader's own region, also if the submitter's is down. */
   public final CompletableFuture<Verified<GroupStatus>> getGroupStatus(GroupProposal proposal) {
-    proposal.requireNetwork(core.getSigning().networkId());
+    proposal.renewAfterRecovery(core.getGenesis()).requireNetwork(core.getSigning().networkId());
     SettlementQuery.GroupEntry query =
         new SettlementQuery.GroupEntry(
             proposal.submitterBankId(),

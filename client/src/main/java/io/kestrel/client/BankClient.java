@@ -418,7 +418,8 @@ public final class BankClient extends AccountReader {
    *
    * @throws IllegalArgumentException as {@link GroupProposal#verifySignatures} does
    */
-  public CompletableFuture<GroupProposal> signGroup(GroupProposal proposal) {
+  public CompletableFuture<GroupProposal> signGroup(GroupProposal received) {
+    GroupProposal proposal = received.renewAfterRecovery(core.getGenesis());
     proposal.verifySignatures(core.getSigning());
     Principal principal = getPrincipal();
     PublicKey key = core.getSigner(principal).getPublicKey();
@@ -435,7 +436,8 @@ public final class BankClient extends AccountReader {
 
   /**
    * Submits a group. With the result {@code GROUP_SETTLED} every leg moved its amount, and with any
-   * other none did.
+   * other none did. One with signatures from before a recovery is only looked up, and the future
+   * fails with {@code ROLLED_BACK} unless the recovery has kept it.
    *
    * @throws IllegalArgumentException if the proposal names another submitter or network, or has an
    *     invalid signature
@@ -446,8 +448,25 @@ public final class BankClient extends AccountReader {
           "the group has submitterBankId=%d, expected this bank's ID %d"
               .formatted(proposal.submitterBankId(), getBankId()));
     }
-    proposal.verifySignatures(core.getSigning());
+    if (proposal.isFromBeforeRecovery(core.getGenesis())
+        && !proposal.group().coSignatures().isEmpty()) {
+      return getGroupStatus(proposal).thenApply(status -> requireKeptGroup(status.value()));
+    }
+    proposal.renewAfterRecovery(core.getGenesis()).verifySignatures(core.getSigning());
     return submit(Transfer.createGroup(proposal.id(), proposal.group()));
+  }
+
+  private static Outcome requireKeptGroup(GroupStatus status) {
+    return new Outcome.Saved(
+        status
+            .receipt()
+            .orElseThrow(
+                () ->
+                    new KestrelException(
+                        Failures.create(
+                            ErrorCode.ROLLED_BACK,
+                            "the group was signed before a recovery that has not kept it; have the"
+                                + " debited banks sign it again"))));
   }
 
   /**

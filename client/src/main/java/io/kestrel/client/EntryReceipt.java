@@ -18,6 +18,10 @@ public sealed class EntryReceipt permits TransferReceipt, CommandReceipt {
     this.index = index;
   }
 
+  EntryReceipt(EntryReceipt original) {
+    this(original.proof, original.index);
+  }
+
   /** Returns a receipt of the matching subclass for each entry that {@code receipt} covers. */
   public static List<EntryReceipt> listEntries(Receipt receipt) {
     RangeReceipt proof = new RangeReceipt(receipt);

@@ -9,8 +9,10 @@ import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.transfer.Group;
 import io.kestrel.protocol.transfer.Transfer;
+import java.util.List;
 import java.util.UUID;
 
 /**
@@ -77,6 +79,27 @@ public record GroupProposal(Hash networkId, int submitterBankId, UUID id, Group 
 
     Signature signature = signer.sign(signing.getSignedBytes(Domain.GROUP, computeTermsHash()));
     return withSignature(bankId, signer.getPublicKey(), signature);
+  }
+
+  /**
+   * Returns whether this proposal is of a network whose ledger that of {@code genesis} continues.
+   */
+  boolean isFromBeforeRecovery(Genesis genesis) {
+    return genesis.findRecoveryOf(networkId) != null;
+  }
+
+  /**
+   * Returns the proposal that banks sign in the network of {@code genesis}. One from before a
+   * recovery keeps its ID and terms, and loses its signatures, which no longer count.
+   */
+  public GroupProposal renewAfterRecovery(Genesis genesis) {
+    return isFromBeforeRecovery(genesis)
+        ? new GroupProposal(
+            genesis.getNetworkId(),
+            submitterBankId,
+            id,
+            new Group(group.expiryMillis(), group.legs(), List.of()))
+        : this;
   }
 
   GroupProposal withSignature(int bankId, PublicKey key, Signature signature) {

@@ -94,7 +94,13 @@ public final class PaymentResolver {
             .filter(PaymentResolver::hasTakenEffect)
             .findFirst()
             .orElse(firstEntries.get(0));
-    return isSamePayment() ? new Outcome.Saved(first) : new Outcome.Conflict(first);
+    if (!isSamePayment()) {
+      return new Outcome.Conflict(first);
+    }
+    long resendEnd =
+        duplicates.stream().mapToLong(entry -> entry.getPosition() + 1).max().orElse(0);
+    return new Outcome.Saved(
+        resendEnd > first.getCheckpoint().size() ? new TransferReceipt(first, resendEnd) : first);
   }
 
   /**

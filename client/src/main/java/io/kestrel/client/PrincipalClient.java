@@ -11,6 +11,7 @@ import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.protocol.receipt.Checkpoint;
+import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.receipt.ReceiptFile;
 import java.time.Duration;
 import java.util.List;
@@ -78,8 +79,9 @@ public abstract sealed class PrincipalClient permits AccountReader, OperatorClie
    * anybody can verify the result offline.
    */
   public final CompletableFuture<ReceiptFile> exportReceipt(EntryReceipt receipt) {
-    return runCall(
-        callContext -> core.getExporter().exportReceipt(callContext, receipt.getProof()));
+    return selectExportedProof(receipt)
+        .thenCompose(
+            proof -> runCall(callContext -> core.getExporter().exportReceipt(callContext, proof)));
   }
 
   /**
@@ -87,8 +89,15 @@ public abstract sealed class PrincipalClient permits AccountReader, OperatorClie
    * proofs no longer fit, it omits them, and the verifier needs a {@code MembershipArchive}.
    */
   public final CompletableFuture<ReceiptFile> exportCompactReceipt(EntryReceipt receipt) {
-    return runCall(
-        callContext -> core.getExporter().exportCompactReceipt(callContext, receipt.getProof()));
+    return selectExportedProof(receipt)
+        .thenCompose(
+            proof ->
+                runCall(
+                    callContext -> core.getExporter().exportCompactReceipt(callContext, proof)));
+  }
+
+  CompletableFuture<Receipt> selectExportedProof(EntryReceipt receipt) {
+    return CompletableFuture.completedFuture(receipt.getProof());
   }
 
   /**

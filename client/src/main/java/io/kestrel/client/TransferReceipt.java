@@ -15,8 +15,30 @@ import java.util.UUID;
 
 /** The receipt of a recorded transfer. */
 public final class TransferReceipt extends EntryReceipt {
+  /** The ledger size after the duplicate entries that lead to this one, or 0. */
+  private final long resendEnd;
+
   public TransferReceipt(RangeReceipt proof, int index) {
     super(proof, index);
+    resendEnd = 0;
+  }
+
+  /** Copies {@code first} as the answer to a resend whose own entries end at {@code resendEnd}. */
+  TransferReceipt(TransferReceipt first, long resendEnd) {
+    super(first);
+    this.resendEnd = resendEnd;
+  }
+
+  /**
+   * Returns whether the checkpoint is older than the entry of the resend that this receipt answers.
+   * An export then takes a newer one, by which a recovery can tell whether it has kept that entry.
+   */
+  public boolean predatesResend() {
+    return getCheckpoint().size() < resendEnd;
+  }
+
+  long getResendEnd() {
+    return resendEnd;
   }
 
   @Override

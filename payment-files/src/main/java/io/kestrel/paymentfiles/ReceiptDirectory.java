@@ -56,7 +56,7 @@ final class ReceiptDirectory {
   }
 
   private ReceiptFile exportReceipt(TransferReceipt receipt) {
-    if (lastFile != null) {
+    if (lastFile != null && !receipt.predatesResend()) {
       Checkpoint last = lastFile.receipt().checkpoint().statement();
       if (last.clusterId() == receipt.getCheckpoint().clusterId()
           && last.epoch() == receipt.getCheckpoint().epoch()) {

@@ -20,6 +20,7 @@ import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.transfer.Group;
 import io.kestrel.support.GenesisFile;
 import io.kestrel.support.InputException;
@@ -168,13 +169,13 @@ public final class GroupCommand {
     @Override
     public Integer call() throws IOException {
       ClientProfile profile = profileOptions.readProfile();
-      SigningContext signing =
-          new SigningContext(
-              Ed25519.INSTANCE, GenesisFile.read(profile.genesisFile()).getNetworkId());
+      Genesis genesis = GenesisFile.read(profile.genesisFile());
+      SigningContext signing = new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId());
       GroupProposal signed;
       try {
         signed =
             GroupFiles.readProposal(List.of(file))
+                .renewAfterRecovery(genesis)
                 .addSignature(signing, getBankId(profile), profile.readSigner());
       } catch (IllegalArgumentException exception) {
         throw new InputException(exception);

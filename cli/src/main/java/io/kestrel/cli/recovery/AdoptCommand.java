@@ -45,6 +45,7 @@ final class AdoptCommand implements Callable<Integer> {
       int recoveryCount,
       List<Path> keptReceipts,
       List<Path> unconfirmedReceipts,
+      List<Path> receiptsToRepeat,
       List<LostReceipt> lostReceipts) {}
 
   private record LostReceipt(Path file, List<TransferView> transfers) {}
@@ -63,6 +64,7 @@ final class AdoptCommand implements Callable<Integer> {
     Genesis genesis = GenesisFile.read(profile.genesisFile());
     Recovery recovery = RecoverCommand.requireRecovery(profile.genesisFile(), genesis);
     List<Path> unconfirmedReceipts = new ArrayList<>();
+    List<Path> receiptsToRepeat = new ArrayList<>();
     List<Path> keptReceipts = new ArrayList<>();
     List<LostReceipt> lostReceipts = new ArrayList<>();
     for (Path file : receiptFiles) {
@@ -77,6 +79,8 @@ final class AdoptCommand implements Callable<Integer> {
               });
       if (proof.isLost(genesis)) {
         lostReceipts.add(new LostReceipt(file, listTransfers(proof)));
+      } else if (proof.needsResubmission(genesis)) {
+        receiptsToRepeat.add(file);
       } else {
         (proof.needsConfirmation(genesis) ? unconfirmedReceipts : keptReceipts).add(file);
       }
@@ -99,6 +103,7 @@ final class AdoptCommand implements Callable<Integer> {
             genesis.getRecoveryCount(),
             keptReceipts,
             unconfirmedReceipts,
+            receiptsToRepeat,
             lostReceipts);
     output.print(result, formatText(result, profile));
     return ExitCode.OK;
@@ -137,9 +142,20 @@ final class AdoptCommand implements Callable<Integer> {
                 text.append(
                     "\nUnconfirmed: %s; run 'kestrel receipt verify' with this profile"
                         .formatted(file)));
+    for (Path file : result.receiptsToRepeat()) {
+      text.append(
+          "\nRepeat: %s; it is from after the last kept entry, so an ID that its submission added may be void. Submit it again with all its IDs."
+              .formatted(file));
+    }
     for (LostReceipt lost : result.lostReceipts()) {
       text.append("\nLost: ").append(lost.file());
       lost.transfers().forEach(view -> text.append("\n  void: ").append(view.formatLine()));
+    }
+    if (profile.bankId() != null) {
+      text.append(
+          "\n"
+              + "If this bank has run 'kestrel bank migrate', run it again with the same options"
+              + " before any payment.");
     }
     if (!result.region().equals(profile.region())) {
       text.append("\nSet region = \"%s\" in the profile.".formatted(result.region()));

@@ -11,8 +11,10 @@ import io.kestrel.command.CommandFailure;
 import io.kestrel.command.TimeoutOption;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.support.InputException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -24,6 +26,7 @@ public final class ProfileConnection implements AutoCloseable {
   private final RegionConnection connection;
   private final AccountReader reader;
   private final TimeoutOption timeoutOption;
+  private boolean isKeyPolicyChecked;
 
   public ProfileConnection(
       ClientProfile profile, ClientSettings settings, TimeoutOption timeoutOption)
@@ -63,9 +66,26 @@ public final class ProfileConnection implements AutoCloseable {
   /** Returns the profile's bank, or throws {@link InputException} if it is an auditor's. */
   public BankClient getBank() {
     if (reader instanceof BankClient bank) {
+      restoreKeyPolicy(bank);
       return bank;
     }
     throw new InputException("the profile has no bank_id, expected a bank's profile");
+  }
+
+  /** Repeats a choice of {@code --uetr-only} that a recovery has voided. */
+  private synchronized void restoreKeyPolicy(BankClient bank) {
+    KeyPolicyFile file = new KeyPolicyFile(profile);
+    try {
+      if (!isKeyPolicyChecked && file.hasChoiceBeforeRecovery(getNetworkId())) {
+        if (await(bank.getIdentity()).value().keyPolicy() == null) {
+          var _ = await(bank.migrateBank(KeyPolicy.UETR_ONLY));
+        }
+        file.recordChoice(getNetworkId());
+      }
+      isKeyPolicyChecked = true;
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   /** Returns the bank that a read is about: {@code requestedBankId}, or else the profile's. */

@@ -11,6 +11,7 @@ import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.ProgressBar;
 import io.kestrel.command.profile.ConnectionOptions;
+import io.kestrel.command.profile.KeyPolicyFile;
 import io.kestrel.command.profile.ProfileConnection;
 import io.kestrel.paymentfiles.EarlierPayments;
 import io.kestrel.paymentfiles.TransferIds;
@@ -74,6 +75,9 @@ public final class BankMigrateCommand implements Callable<Integer> {
         throw new CommandFailure(
             "bank_id=%d has key_policy=%s, and a change could pay a resend again; omit a reused TxId from transactions that have a UETR"
                 .formatted(bank.getBankId(), policy.getName()));
+      }
+      if (policy == KeyPolicy.UETR_ONLY) {
+        new KeyPolicyFile(connection.getProfile()).recordChoice(connection.getNetworkId());
       }
       long position = identity.migrationPosition();
       Path directory = position == 0 ? null : buildIndex(connection, position);

@@ -122,6 +122,16 @@ public record ReceiptFile(
   }
 
   /**
+   * Returns whether the receipt was signed after the last entry that a recovery has kept. Even if
+   * its own entries are kept, it may then have answered a resend whose added ID is void, so that
+   * submission must be repeated with all its IDs.
+   */
+  public boolean needsResubmission(Genesis genesis) {
+    Recovery recovery = genesis.findRecoveryOf(networkId);
+    return recovery != null && receipt.checkpoint().statement().size() > recovery.prefix().size();
+  }
+
+  /**
    * Returns whether the receipt's position is among a recovery's unproved entries, so that only the
    * new network can tell if it is kept.
    */

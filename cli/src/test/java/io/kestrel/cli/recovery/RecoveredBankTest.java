@@ -1,0 +1,188 @@
+package io.kestrel.cli.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.CommandResult;
+import io.kestrel.cli.SoftHsmToken;
+import io.kestrel.cli.training.EmbeddedNetwork;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.receipt.ReceiptFile;
+import io.kestrel.server.local.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.ResourceLock;
+
+/** Two banks continue in a network whose recovery has kept some of their entries. */
+@Timeout(600)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Execution(ExecutionMode.SAME_THREAD)
+@ResourceLock(SoftHsmToken.RESOURCE)
+class RecoveredBankTest {
+  private static final List<String> NAMES = List.of("lagos-1", "lagos-2", "lagos-3", "lagos-4");
+
+  private EmbeddedNetwork next;
+  private Path directory;
+
+  @BeforeAll
+  void recoverNetwork(@TempDir Path parent) throws Exception {
+    directory = parent;
+    try (EmbeddedNetwork old = new EmbeddedNetwork(directory)) {
+      old.start("lagos");
+      old.admitBank(1, "bank", "lagos", "--account=1", "--count=2", "--credit-limit=unlimited");
+      old.admitBank(2, "other", "lagos", "--account=3", "--count=2", "--credit-limit=unlimited");
+      assertSuccess(submitPayment(old, "--tx-id=T1", "--receipt-file=" + getFile("first")));
+      long size = settleGroup(old, "kept");
+      assertThat(
+              Polling.waitUntil(
+                  () ->
+                      CommandResult.runCommand(
+                              "recover",
+                              "inspect",
+                              "--genesis",
+                              old.getGenesisFile(),
+                              old.getFile("lagos-1/data"))
+                          .output()
+                          .contains("position " + size + " on"),
+                  Duration.ofMinutes(2)))
+          .isTrue();
+      old.stopReplica("lagos-1");
+      PathUtils.copyDirectory(old.getFile("lagos-1/data"), getFile("disk"));
+      old.startReplica("lagos-1");
+
+      assertSuccess(
+          submitPayment(
+              old, "--tx-id=T1", "--id=" + new UUID(1, 1), "--receipt-file=" + getFile("resend")));
+      settleGroup(old, "lost");
+      assertSuccess(runAs(old, "other", "bank", "migrate", "--uetr-only"));
+      NAMES.forEach(old::stopReplica);
+
+      next = RecoverCommandTest.createSuccessor(old, directory.resolve("next"));
+      try (Stream<Path> files = Files.list(directory)) {
+        for (Path file : files.toList()) {
+          if (file.getFileName().toString().startsWith("other.toml")) {
+            Files.copy(file, next.getFile(file.getFileName().toString()));
+          }
+        }
+      }
+      RecoverCommandTest.recoverLedger(
+          old, next, getFile("disk"), "--receipt=" + getFile("kept.receipt"));
+    }
+    for (String profile : List.of("bank", "other", "operator")) {
+      assertSuccess(runAs(next, profile, "recover", "adopt"));
+    }
+    assertSuccess(runAs(next, "operator", "status", "--wait", "2m"));
+  }
+
+  @AfterAll
+  void stopNetwork() {
+    next.close();
+  }
+
+  @Test
+  void doesNotReportAResendWhoseAddedIdIsVoidAsKept() {
+    assertThat(
+            runAs(next, "bank", "recover", "adopt", getFile("first"), getFile("resend")).output())
+        .contains("Kept: " + getFile("first"), "Repeat: " + getFile("resend"))
+        .doesNotContain("Kept: " + getFile("resend"));
+  }
+
+  @Test
+  void repeatsAVoidChoiceOfTheKeyPolicyBeforeAnyPayment() {
+    for (int index = 0; index < 2; index++) {
+      assertSuccess(
+          runAs(
+              next,
+              "other",
+              "transfer",
+              "submit",
+              "--from=3",
+              "--to=4",
+              "--amount=1.00",
+              "--currency=EUR",
+              "--tx-id=REUSED",
+              "--id=" + new UUID(2, index)));
+    }
+    assertThat(runAs(next, "other", "bank", "migrate").output()).contains("key_policy=uetr_only");
+  }
+
+  @Test
+  void readsAndRepeatsAKeptGroup() {
+    assertThat(runAs(next, "other", "group", "get", getFile("kept")).output()).contains("settled");
+    assertSuccess(runAs(next, "bank", "group", "submit", getFile("kept")));
+  }
+
+  @Test
+  void settlesALostGroupOnceItIsSignedAgain() {
+    Path file = getFile("lost");
+    assertThat(runAs(next, "other", "group", "get", file).output()).contains("pending");
+    CommandResult refused = runAs(next, "bank", "group", "submit", file);
+    assertThat(refused.exitCode()).isNotZero();
+    assertThat(refused.toString()).contains("sign it again");
+
+    assertSuccess(runAs(next, "other", "group", "sign", file));
+    assertSuccess(runAs(next, "bank", "group", "submit", file));
+  }
+
+  /** Returns the ledger's size after the group. */
+  private long settleGroup(EmbeddedNetwork network, String name) throws IOException {
+    Path file = getFile(name);
+    assertSuccess(
+        runAs(
+            network,
+            "bank",
+            "group",
+            "create",
+            file,
+            "--leg=1,3,10.00,EUR",
+            "--leg=4,2,9.00,EUR",
+            "--expires-in=1h"));
+    assertSuccess(runAs(network, "other", "group", "sign", file));
+    Path receipt = getFile(name + ".receipt");
+    assertSuccess(runAs(network, "bank", "group", "submit", file, "--receipt-file=" + receipt));
+    return ByteReader.decode(Files.readAllBytes(receipt), ReceiptFile::decode)
+        .receipt()
+        .checkpoint()
+        .statement()
+        .size();
+  }
+
+  private Path getFile(String name) {
+    return directory.resolve(name);
+  }
+
+  private static CommandResult submitPayment(EmbeddedNetwork network, String... options) {
+    return runAs(
+        network,
+        "bank",
+        Stream.concat(
+                Stream.of(
+                    "transfer", "submit", "--from=1", "--to=2", "--amount=1.00", "--currency=EUR"),
+                Stream.of(options))
+            .toArray());
+  }
+
+  private static CommandResult runAs(EmbeddedNetwork network, String owner, Object... arguments) {
+    return CommandResult.runCommand(
+        Stream.concat(
+                Stream.of(arguments), Stream.of("--profile=" + network.getFile(owner + ".toml")))
+            .toArray());
+  }
+
+  private static void assertSuccess(CommandResult result) {
+    assertThat(result.exitCode()).as("%s", result).isZero();
+  }
+}
