@@ -11,6 +11,7 @@ A log without its snapshot is executed from another source's snapshot. That disk
 A damaged snapshot or checkpoint counts as absent, with a warning.
 
 `prepare` stops at evidence of later entries: a receipt, a checkpoint, a segment file, or a damaged log unless an intact one is as long. `--accept-loss` continues.
+A first attempt looked for `durable-address` inside `log/`. Its test passed whenever the disk had a snapshot, so a second test cuts the log of a disk with a known layout.
 
 **Cost.** A script that passes a lost receipt or a damaged disk to `prepare` needs that option. Entries beyond a log are replayed twice.
 

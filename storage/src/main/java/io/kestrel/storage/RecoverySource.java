@@ -78,10 +78,11 @@ public final class RecoverySource {
     ExecutedLog log = ExecutedLog.executeLog(directory, genesis, snapshot, locks, certifiedHeads);
     hasLogGap = log.hasGap();
     hasDamagedLog =
-        FileStorage.hasLog(directory)
-            ? !LogRecovery.scanRecords(
-                openSubdirectory(directory, DirectoryStorage.LOG_DIRECTORY), (_, _) -> {})
-            : snapshotSequence > 1 && !scanEpochKeys(directory).isEmpty();
+        !LogRecovery.isComplete(
+            new BadSectorDirectory(new FileSystemDirectory(directory)),
+            FileStorage.hasLog(directory)
+                ? openSubdirectory(directory, DirectoryStorage.LOG_DIRECTORY)
+                : null);
     copies.add(log);
     IntactBlockScanner blocks =
         FileStorage.isDataDirectory(directory)

@@ -6,6 +6,8 @@ import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.training.EmbeddedNetwork;
 import io.kestrel.server.local.Polling;
 import io.kestrel.storage.Backup;
+import io.kestrel.storage.disk.FileSystemDirectory;
+import io.kestrel.storage.log.LogRecovery;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -114,6 +116,22 @@ class DamagedSourceRecoveryTest {
     CommandResult result = inspectSources(copy);
 
     assertThat(result.output()).as("%s", result).contains(expectedLine);
+  }
+
+  @Test
+  void namesALogThatHasLostItsLastRecords(@TempDir Path copy) throws IOException {
+    PathUtils.copyDirectory(disk, copy);
+    assertThat(inspectSources(copy).output()).doesNotContain("Warning");
+    long[] lastAddress = {0};
+    LogRecovery.scanRecords(
+        new FileSystemDirectory(copy.resolve("log")), (address, _) -> lastAddress[0] = address);
+    Path file = listFiles(copy, name -> name.endsWith(".log")).getFirst();
+    byte[] bytes = Files.readAllBytes(file);
+    // The lower half of an address is the offset in its file.
+    Arrays.fill(bytes, (int) lastAddress[0] / 2, bytes.length, (byte) 0);
+    Files.write(file, bytes);
+
+    assertThat(inspectSources(copy).output()).contains("the log of " + copy + " is damaged");
   }
 
   @Test

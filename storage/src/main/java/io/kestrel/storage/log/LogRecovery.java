@@ -8,6 +8,7 @@ import io.kestrel.storage.disk.FileNames;
 import io.kestrel.storage.disk.Frames;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over the log at start. Unreadable bytes are damage if a later {@link SyncMarker} shows
@@ -29,10 +30,27 @@ public final class LogRecovery {
 
   /**
    * Visits the intact records of a log without changing any file. Returns false if a synced record
-   * is damaged or missing.
+   * is damaged.
    */
   public static boolean scanRecords(Directory directory, RecordVisitor visitor) {
-    long durableAddress = new DurableAddressFile(directory).readAddress();
+    return scanFiles(directory, visitor).listNewDamage().isEmpty();
+  }
+
+  /**
+   * Returns whether the log has every record that was synced, also by the {@link
+   * DurableAddressFile} in {@code parent}.
+   *
+   * @param directory null if it is lost
+   */
+  public static boolean isComplete(Directory parent, @Nullable Directory directory) {
+    long durableAddress = new DurableAddressFile(parent).readAddress();
+    LogRecovery recovery =
+        directory == null ? new LogRecovery((_, _) -> {}) : scanFiles(directory, (_, _) -> {});
+    recovery.requireDurable(durableAddress);
+    return recovery.listNewDamage().isEmpty();
+  }
+
+  private static LogRecovery scanFiles(Directory directory, RecordVisitor visitor) {
     LogRecovery recovery = new LogRecovery(visitor);
     for (long sequence : FileNames.listNumbers(directory, LogFiles.LOG_SUFFIX)) {
       byte[] content = directory.readFile(LogFiles.getFileName(sequence));
@@ -41,8 +59,7 @@ public final class LogRecovery {
         recovery.replayFile(content, content.length);
       }
     }
-    recovery.requireDurable(durableAddress);
-    return recovery.listNewDamage().isEmpty();
+    return recovery;
   }
 
   /** Visits the records, and syncs them: a killed process may have left them in the page cache. */
