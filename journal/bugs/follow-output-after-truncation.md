@@ -6,8 +6,8 @@
 
 **Cause.** It wrote at its old offset.
 
-**Fix.** It appends with `O_APPEND`. After a failed write or sync it removes those lines, since Linux keeps them readable without writing them. The manual says how to rotate.
+**Fix.** It appends with `O_APPEND`. The manual says how to rotate.
 
 **Cost.** None.
 
-**Test.** `EntryLineFileTest`. The removal after a failed sync has no test.
+**Test.** `EntryLineFileTest.appendsAtTheEndOfAFileThatWasTruncated`.

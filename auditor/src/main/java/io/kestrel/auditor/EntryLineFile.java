@@ -1,7 +1,10 @@
 package io.kestrel.auditor;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.command.CommandFailure;
 import io.kestrel.protocol.file.PrivateFiles;
+import io.kestrel.storage.disk.FileSystemDirectory;
 import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -18,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class EntryLineFile implements AutoCloseable {
   private static final int BLOCK_BYTES = 8192;
+
+  /** Exceeds the lines of one append, the only ones that can be unsynced. */
+  private static final int MAX_UNSYNCED_BYTES = 32 << 20;
+
   private static final String LINE_PREFIX = "{\"cursor\":\"";
 
   private final Path file;
@@ -28,6 +35,9 @@ final class EntryLineFile implements AutoCloseable {
 
   EntryLineFile(Path file) throws IOException {
     this.file = file;
+    Path absolute = file.toAbsolutePath();
+    new FileSystemDirectory(requireNonNull(absolute.getParent()))
+        .reloadFromDisk(String.valueOf(absolute.getFileName()));
     channel =
         FileChannel.open(
             file,
@@ -37,13 +47,14 @@ final class EntryLineFile implements AutoCloseable {
   }
 
   /**
-   * Locks the file, removes an incomplete last line, and returns the cursor of the last whole one.
+   * Locks the file, removes the lines of an incomplete write, and returns the cursor of the last
+   * whole one.
    */
   @Nullable EntryCursor resumeWriting() throws IOException {
     if (channel.tryLock() == null) {
       throw new CommandFailure(file + " is in use; stop the follower that writes it");
     }
-    long endOffset = findLineStart(channel.size());
+    long endOffset = findLineStart(findWrittenEnd());
     String line = readBlock(endOffset == 0 ? 0 : findLineStart(endOffset - 1), BLOCK_BYTES);
     if (!line.startsWith(LINE_PREFIX) && !LINE_PREFIX.startsWith(line)) {
       throw new InputException(
@@ -70,8 +81,23 @@ final class EntryLineFile implements AutoCloseable {
       } catch (IOException truncation) {
         exception.addSuppressed(truncation);
       }
-      throw exception;
+      throw new IOException(
+          "cannot append to %s: %s".formatted(file, exception.getMessage()), exception);
     }
+  }
+
+  /** A page that never reached the disk reads as NUL bytes, which no line contains. */
+  private long findWrittenEnd() throws IOException {
+    long sizeBytes = channel.size();
+    for (long start = Math.max(0, sizeBytes - MAX_UNSYNCED_BYTES);
+        start < sizeBytes;
+        start += BLOCK_BYTES) {
+      int index = readBlock(start, BLOCK_BYTES).indexOf('\0');
+      if (index >= 0) {
+        return start + index;
+      }
+    }
+    return sizeBytes;
   }
 
   /** Returns the offset after the last newline below {@code endOffset}, or 0. */
