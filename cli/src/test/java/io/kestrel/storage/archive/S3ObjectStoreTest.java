@@ -69,16 +69,7 @@ class S3ObjectStoreTest extends ObjectStoreContract {
             unpinned, List.of(uploader.createObject(unpinned, "run-0", new byte[] {7})));
     var _ = ObjectStores.assignStore(store, "lagos");
 
-    for (String name : store.listNames("")) {
-      var _ =
-          ((S3ObjectStore) store)
-              .bucket()
-              .sendRequest(
-                  client ->
-                      client.putObject(
-                          request -> request.bucket(bucket).key(name),
-                          RequestBody.fromString("sydney")));
-    }
+    overwriteObjects(store);
 
     ArchiveStore reader = openArchive();
     assertThat(reader.readOwner()).isEqualTo("lagos");
@@ -110,6 +101,25 @@ class S3ObjectStoreTest extends ObjectStoreContract {
   }
 
   @Test
+  void newerVersionsReplaceNoObjectThatIsOlderThanTheVersioning() throws IOException {
+    isVersioned = false;
+    ObjectStore store = createStore();
+    ArchivedRange range = new ArchivedRange(0, 1, Hash.ZERO);
+    var _ = openArchive().createObject(range, "run-0", new byte[] {7});
+    var _ = ObjectStores.assignStore(store, "lagos");
+    TestBuckets.setVersioning(bucket, /* isVersioned= */ true);
+    assertThat(store.isWriteOnce()).isTrue();
+
+    overwriteObjects(store);
+
+    ArchiveStore reader = openArchive();
+    assertThat(reader.readOwner()).isEqualTo("lagos");
+    assertThat(reader.readObject(range, "run-0", 0, 10)).containsExactly(7);
+    assertThat(reader.readObject(range, "run-0", 2, 10)).isEmpty();
+    reader.requireDurable(range, "run-0");
+  }
+
+  @Test
   void wrongOrAbsentCredentialsAreNoAbsenceOfAnObject() throws IOException {
     ObjectStore store = createStore();
 
@@ -121,6 +131,19 @@ class S3ObjectStoreTest extends ObjectStoreContract {
     assertThatThrownBy(() -> store.readRange("first", 0, 1))
         .isInstanceOf(ArchiveUnavailableException.class)
         .hasMessageContaining("expected aws_access_key_id");
+  }
+
+  private void overwriteObjects(ObjectStore store) {
+    for (String name : store.listNames("")) {
+      var _ =
+          ((S3ObjectStore) store)
+              .bucket()
+              .sendRequest(
+                  client ->
+                      client.putObject(
+                          request -> request.bucket(bucket).key(name),
+                          RequestBody.fromString("sydney")));
+    }
   }
 
   private ArchiveStore openArchive() throws IOException {

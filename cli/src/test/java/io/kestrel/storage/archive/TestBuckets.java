@@ -19,21 +19,9 @@ public final class TestBuckets {
 
   /** Gives the key "replica" the permissions of docs/archive.md. */
   public static void createBucket(String bucket, boolean isVersioned) throws IOException {
-    try (S3Client client =
-        S3Client.builder()
-            .endpointOverride(URI.create(System.getenv(ENDPOINT_VARIABLE)))
-            .region(Region.of("test"))
-            .credentialsProvider(() -> AwsBasicCredentials.create("admin", "secret"))
-            .defaultsMode(DefaultsMode.STANDARD)
-            .forcePathStyle(true)
-            .build()) {
+    try (S3Client client = openAdministratorClient()) {
       client.createBucket(request -> request.bucket(bucket));
-      client.putBucketVersioning(
-          request ->
-              request
-                  .bucket(bucket)
-                  .versioningConfiguration(
-                      versioning -> versioning.status(isVersioned ? "Enabled" : "Suspended")));
+      setVersioning(bucket, isVersioned);
       String policy =
           Files.readString(Path.of("../docs/archive.md"))
               .split("```(json)?", 3)[1]
@@ -41,6 +29,27 @@ public final class TestBuckets {
               .replace("\"Effect\"", "\"Principal\": \"*\", \"Effect\"");
       client.putBucketPolicy(request -> request.bucket(bucket).policy(policy));
     }
+  }
+
+  static void setVersioning(String bucket, boolean isVersioned) {
+    try (S3Client client = openAdministratorClient()) {
+      client.putBucketVersioning(
+          request ->
+              request
+                  .bucket(bucket)
+                  .versioningConfiguration(
+                      versioning -> versioning.status(isVersioned ? "Enabled" : "Suspended")));
+    }
+  }
+
+  private static S3Client openAdministratorClient() {
+    return S3Client.builder()
+        .endpointOverride(URI.create(System.getenv(ENDPOINT_VARIABLE)))
+        .region(Region.of("test"))
+        .credentialsProvider(() -> AwsBasicCredentials.create("admin", "secret"))
+        .defaultsMode(DefaultsMode.STANDARD)
+        .forcePathStyle(true)
+        .build();
   }
 
   public static ArchiveLocation getLocation(String bucket) {

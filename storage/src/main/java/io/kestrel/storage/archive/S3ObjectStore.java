@@ -1,5 +1,6 @@
 package io.kestrel.storage.archive;
 
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.storage.disk.ByteRangeSource;
 import java.net.HttpURLConnection;
@@ -15,9 +16,12 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ObjectVersion;
 
-/** The objects of a bucket. Reads ask for {@code version}, unless that is empty. */
+/** The objects of a bucket. Reads ask for {@code version}; an empty one is S3's {@code null}. */
 record S3ObjectStore(S3Bucket bucket, String version) implements ObjectStore {
   private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
+
+  /** The version of an object that was written without versioning. */
+  private static final String NULL_VERSION = "null";
 
   @Override
   public ObjectStore selectVersion(String selected) {
@@ -57,15 +61,23 @@ record S3ObjectStore(S3Bucket bucket, String version) implements ObjectStore {
   public byte @Nullable [] readRange(String name, long offset, int length) {
     String range = "bytes=" + offset + "-" + (offset + Math.max(1, length) - 1);
     return sendRead(
-            (client, versionId) ->
-                client.getObject(
+            (client, versionId) -> {
+              try {
+                return client.getObject(
                     request ->
                         request
                             .bucket(bucket.getName())
                             .key(name)
                             .versionId(versionId)
                             .range(range),
-                    (_, body) -> body.readNBytes(length)))
+                    (_, body) -> body.readNBytes(length));
+              } catch (S3Exception exception) {
+                if (exception.statusCode() == HTTP_RANGE_NOT_SATISFIABLE) {
+                  return new byte[0];
+                }
+                throw exception;
+              }
+            })
         .orElse(null);
   }
 
@@ -142,24 +154,27 @@ record S3ObjectStore(S3Bucket bucket, String version) implements ObjectStore {
                 request -> request.bucket(bucket.getName()).key(name).versionId(versionId)));
   }
 
-  /** A server may take another server's version ID for malformed. */
+  /**
+   * A copy of a store has other versions. The newest comes last, since anyone can add one. A server
+   * may take another server's version ID for malformed.
+   */
   private <T> Optional<T> sendRead(BiFunction<S3Client, @Nullable String, T> request) {
-    Optional<T> selected =
-        version.isEmpty()
-            ? Optional.empty()
-            : bucket.sendRequest(
-                client -> request.apply(client, version),
-                HttpURLConnection.HTTP_NOT_FOUND,
-                HttpURLConnection.HTTP_BAD_REQUEST);
-    return selected.or(
-        () ->
-            bucket.sendRequest(
-                client -> request.apply(client, null),
-                HttpURLConnection.HTTP_NOT_FOUND,
-                HTTP_RANGE_NOT_SATISFIABLE));
+    for (String versionId :
+        version.isEmpty() ? List.of(NULL_VERSION) : List.of(version, NULL_VERSION)) {
+      Optional<T> selected =
+          bucket.sendRequest(
+              client -> request.apply(client, versionId),
+              HttpURLConnection.HTTP_NOT_FOUND,
+              HttpURLConnection.HTTP_BAD_REQUEST);
+      if (selected.isPresent()) {
+        return selected;
+      }
+    }
+    return bucket.sendRequest(
+        client -> request.apply(client, null), HttpURLConnection.HTTP_NOT_FOUND);
   }
 
   private static String normalizeVersion(@Nullable String versionId) {
-    return versionId == null || versionId.equals("null") ? "" : versionId;
+    return versionId == null || versionId.equals(NULL_VERSION) ? "" : versionId;
   }
 }

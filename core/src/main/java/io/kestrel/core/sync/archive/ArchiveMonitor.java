@@ -1,5 +1,6 @@
 package io.kestrel.core.sync.archive;
 
+import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.ArchiveStore;
 import io.kestrel.protocol.command.ArchiveLocation;
@@ -47,6 +48,23 @@ final class ArchiveMonitor {
   /** Returns whether a read is worth an attempt. A former archive is not probed. */
   boolean mayServeReads() {
     return (isReachable && !isProbeOverdue()) || context.getHistory().formerArchive() != null;
+  }
+
+  /**
+   * Returns whether {@code range} is as protected as the settings require. An upload without
+   * versions shows that versioning may have been suspended since the last check, so it repeats that.
+   */
+  boolean checkVersions(ArchivedRange range) {
+    ArchiveLocation location = settings.location();
+    if (location == null
+        || location.findBucket() == null
+        || settings.allowsMutableStore()
+        || !range.catalogVersion().isEmpty()) {
+      return true;
+    }
+    protectionExpiryNanos =
+        Math.min(protectionExpiryNanos, context.getNowNanos() + PROTECTION_RETRY_NANOS);
+    return false;
   }
 
   void onTick() {

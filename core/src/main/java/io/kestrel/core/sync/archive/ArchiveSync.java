@@ -178,7 +178,7 @@ public final class ArchiveSync {
   }
 
   public Supplier<SyncResponse> prepareSignature(PublicKey requester, HistoryStatement statement) {
-    return signer.prepareSignature(requester, statement);
+    return monitor.checkVersions(statement.range()) ? signer.prepareSignature(requester, statement) : SyncResponse.Unavailable::new;
   }
 
   public Supplier<SyncResponse> prepareRoots(SyncRequest.GetSegmentRoots request) {

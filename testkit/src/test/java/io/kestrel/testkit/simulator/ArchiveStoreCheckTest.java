@@ -1,0 +1,30 @@
+package io.kestrel.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.protocol.command.ArchiveLocation;
+import io.kestrel.testkit.disk.SimulatedObjectStore;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Stores that respond, and yet must not be relied on. */
+@Execution(ExecutionMode.CONCURRENT)
+class ArchiveStoreCheckTest extends ArchiveScenarioSteps {
+  @Test
+  void uploadWithoutVersionsIsNotRecordedInAWriteOnceBucket() {
+    startSmallNetwork(4);
+    var location = new ArchiveLocation("http://127.0.0.1:1/bucket?region=test");
+    simulation.getArchives().initializeStore(location, FRANKFURT);
+    var _ = simulation.getArchives().setArchive(FRANKFURT, location, RETAINED_ENTRY_COUNT);
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(getArchiveStatus(FRANKFURT).problem()).isEmpty();
+
+    simulation.getArchives().getStore(location).setMutable(true);
+    growLedger(500);
+
+    runUntil("the report", () -> getArchiveStatus(FRANKFURT).problem().contains("write-once"));
+    assertThat(getArchiveStatus(FRANKFURT).heldSize()).isZero();
+  }
+}
