@@ -1,5 +1,6 @@
 package io.kestrel.core.replica;
 
+import io.kestrel.core.sync.SyncStatus;
 import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.core.api.ClientService;
 import io.kestrel.core.chain.Chain;
@@ -287,7 +288,7 @@ public final class Replica {
             ? DIVERGED
             : ordering.availability.findRefusal(),
         api.getCommitLatency(),
-        sync.getStatus(),
+        getSyncStatus(),
         membership.getStatus(),
         divergence.getStatus(),
         health.getStatus(),
@@ -295,6 +296,12 @@ public final class Replica {
         ordering.evidence.listAccusations().stream()
             .map(accusation -> accusation.member().name())
             .toList());
+  }
+
+  /** An empty ledger has no gap, but is the whole history only on a disk that may vote. */
+  private SyncStatus getSyncStatus() {
+    SyncStatus status = sync.getStatus();
+    return state.ledger.getSize() == 0 && !isReadyToVote() ? status.withIncompleteHistory() : status;
   }
 
   private Map<String, Long> measureQueueDepths() {

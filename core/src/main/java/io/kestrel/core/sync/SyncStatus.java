@@ -22,4 +22,16 @@ public record SyncStatus(
     long backfilledBytes,
     boolean historyComplete,
     ArchiveStatus archive)
-    implements HistoryStatus {}
+    implements HistoryStatus {
+  public SyncStatus withIncompleteHistory() {
+    return new SyncStatus(
+        snapshotSequence,
+        fetchingSnapshot,
+        missingEntryCount,
+        unindexedEntryCount,
+        knowsAllIds,
+        backfilledBytes,
+        /* historyComplete= */ false,
+        archive);
+  }
+}
