@@ -1,5 +1,10 @@
 package io.kestrel.storage.archive;
 
+import software.amazon.awssdk.core.retry.RetryMode;
+import software.amazon.awssdk.utils.FunctionalUtils;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
 import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.protocol.command.ArchiveLocation;
 import java.nio.file.Files;
@@ -61,17 +66,19 @@ final class S3Bucket {
                 overrides ->
                     overrides
                         .defaultProfileFile(ProfileFile.aggregator().build())
+                        .retryStrategy(RetryMode.STANDARD)
                         .apiCallTimeout(CALL_TIMEOUT))
-            .httpClientBuilder(
-                UrlConnectionHttpClient.builder()
-                    .connectionTimeout(CONNECTION_TIMEOUT)
-                    .socketTimeout(SOCKET_TIMEOUT)
-                    .proxyConfiguration(
-                        ProxyConfiguration.builder()
-                            .useSystemPropertyValues(false)
-                            .useEnvironmentVariablesValues(false)
-                            .build()))
+            .httpClient(UrlConnectionHttpClient.create(S3Bucket::openConnection))
             .build();
+  }
+
+  /** The SDK's own connections would use the proxy of the JVM's properties. */
+  private static HttpURLConnection openConnection(URI uri) {
+    var connection =
+        (HttpURLConnection) FunctionalUtils.invokeSafely(() -> uri.toURL().openConnection(Proxy.NO_PROXY));
+    connection.setConnectTimeout((int) CONNECTION_TIMEOUT.toMillis());
+    connection.setReadTimeout((int) SOCKET_TIMEOUT.toMillis());
+    return connection;
   }
 
   String getName() {

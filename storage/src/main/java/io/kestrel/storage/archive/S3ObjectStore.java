@@ -1,5 +1,10 @@
 package io.kestrel.storage.archive;
 
+import software.amazon.awssdk.utils.FunctionalUtils;
+import software.amazon.awssdk.utils.Md5Utils;
+import software.amazon.awssdk.core.exception.RetryableException;
+import java.io.InputStream;
+import java.io.IOException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.storage.disk.ByteRangeSource;
@@ -70,7 +75,7 @@ record S3ObjectStore(S3Bucket bucket, String version) implements ObjectStore {
                             .key(name)
                             .versionId(versionId)
                             .range(range),
-                    (_, body) -> body.readNBytes(length));
+                    (_, body) -> readBody(body, length));
               } catch (S3Exception exception) {
                 if (exception.statusCode() == HTTP_RANGE_NOT_SATISFIABLE) {
                   return new byte[0];
@@ -83,6 +88,7 @@ record S3ObjectStore(S3Bucket bucket, String version) implements ObjectStore {
 
   @Override
   public String createObject(String name, ByteRangeSource content) {
+    String checksum = computeChecksum(content);
     RequestBody body =
         RequestBody.fromContentProvider(
             () -> new SourceInputStream(content), content.getSize(), "application/octet-stream");
@@ -90,7 +96,7 @@ record S3ObjectStore(S3Bucket bucket, String version) implements ObjectStore {
         .sendRequest(
             client ->
                 client.putObject(
-                    request -> request.bucket(bucket.getName()).key(name).ifNoneMatch("*"), body),
+                    request -> request.bucket(bucket.getName()).key(name).contentMD5(checksum).ifNoneMatch("*"), body),
             HttpURLConnection.HTTP_PRECON_FAILED)
         .map(response -> normalizeVersion(response.versionId()))
         .or(() -> readVersion(name))
@@ -113,7 +119,7 @@ record S3ObjectStore(S3Bucket bucket, String version) implements ObjectStore {
     Stream.<Function<S3Client, ?>>of(
             client ->
                 client.putObject(
-                    request -> request.bucket(bucket.getName()).key(name),
+                    request -> request.bucket(bucket.getName()).key(name).contentMD5(Md5Utils.md5AsBase64(new byte[2])),
                     RequestBody.fromBytes(new byte[2])),
             client ->
                 client.deleteObject(
@@ -141,6 +147,20 @@ record S3ObjectStore(S3Bucket bucket, String version) implements ObjectStore {
                     .distinct()
                     .toList())
         .orElseThrow();
+  }
+
+  /** A bucket with Object Lock refuses an upload without one. */
+  private static String computeChecksum(ByteRangeSource content) {
+    return FunctionalUtils.invokeSafely(() -> Md5Utils.md5AsBase64(new SourceInputStream(content)));
+  }
+
+  private static byte[] readBody(InputStream body, int length) {
+    try {
+      return body.readNBytes(length);
+    } catch (IOException exception) {
+      // The SDK repeats a request for no other exception of a response's reader.
+      throw RetryableException.create("the response was interrupted: " + exception, exception);
+    }
   }
 
   private Optional<String> readVersion(String name) {
