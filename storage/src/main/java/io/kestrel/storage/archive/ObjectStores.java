@@ -1,5 +1,6 @@
 package io.kestrel.storage.archive;
 
+import java.time.Duration;
 import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.protocol.command.ArchiveLocation;
 import io.kestrel.protocol.genesis.Names;
@@ -16,6 +17,7 @@ public final class ObjectStores {
   public static final String CREDENTIALS_FILE_NAME = "archive-credentials";
 
   private static final String OWNER_OBJECT_NAME = "owner";
+  private static final Duration DIRECTORY_TIMEOUT = Duration.ofSeconds(20);
 
   private final Path credentialsFile;
   private final Map<ArchiveLocation, ObjectStore> stores = new ConcurrentHashMap<>();
@@ -59,7 +61,7 @@ public final class ObjectStores {
   private ObjectStore createStore(ArchiveLocation location) {
     ArchiveLocation.Bucket bucket = location.findBucket();
     return bucket == null
-        ? new DirectoryObjectStore(Path.of(location.text()))
+        ? new TimeLimitedObjectStore(new DirectoryObjectStore(Path.of(location.text())), location.text(), DIRECTORY_TIMEOUT)
         : new S3ObjectStore(new S3Bucket(bucket, credentialsFile), "");
   }
 }
