@@ -68,6 +68,9 @@ record DirectoryObjectStore(Path directory) implements ObjectStore {
         channel.force(true);
         DurableDirectories.syncDirectory(directory);
         Files.setPosixFilePermissions(file, READ_ONLY);
+        if (!isReadOnly(file)) {
+          throw new IOException("the file system ignores chmod, expected the mode r--r-----");
+        }
       } catch (IOException exception) {
         Files.deleteIfExists(file);
         throw exception;
@@ -95,7 +98,7 @@ record DirectoryObjectStore(Path directory) implements ObjectStore {
     try (FileChannel channel = FileChannel.open(resolveFile(name), LinkOption.NOFOLLOW_LINKS)) {
       channel.force(true);
       DurableDirectories.syncDirectory(directory);
-      if (!READ_ONLY.containsAll(Files.getPosixFilePermissions(resolveFile(name)))) {
+      if (!isReadOnly(resolveFile(name))) {
         throw new VerificationException(
             "file=" + name + " has other permissions, expected r--r-----");
       }
@@ -108,6 +111,10 @@ record DirectoryObjectStore(Path directory) implements ObjectStore {
   public List<String> listNames(String prefix) {
     return new FileSystemDirectory(directory)
         .listFiles("").stream().filter(name -> name.startsWith(prefix)).toList();
+  }
+
+  private static boolean isReadOnly(Path file) throws IOException {
+    return READ_ONLY.containsAll(Files.getPosixFilePermissions(file));
   }
 
   /** A link's target would be outside the store, and opening a pipe would block. */

@@ -29,6 +29,7 @@ public final class SimulatedObjectStore implements ObjectStore {
   private boolean isDown;
   private boolean isFull;
   private boolean isMutable;
+  private boolean areNewObjectsUnreadable;
 
   public void setDown(boolean down) {
     isDown = down;
@@ -40,6 +41,10 @@ public final class SimulatedObjectStore implements ObjectStore {
 
   public void setMutable(boolean mutable) {
     isMutable = mutable;
+  }
+
+  public void setNewObjectsUnreadable(boolean unreadable) {
+    areNewObjectsUnreadable = unreadable;
   }
 
   public void deleteObjects(String prefix) {
@@ -120,6 +125,9 @@ public final class SimulatedObjectStore implements ObjectStore {
     byte[] bytes = content.read(0, (int) content.getSize());
     objects.putIfAbsent(name, bytes);
     createdObjects.putIfAbsent(name, bytes);
+    if (areNewObjectsUnreadable) {
+      unreadableNames.add(name);
+    }
     return "";
   }
 

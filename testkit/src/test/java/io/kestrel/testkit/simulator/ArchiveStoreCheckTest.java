@@ -27,4 +27,32 @@ class ArchiveStoreCheckTest extends ArchiveScenarioSteps {
     runUntil("the report", () -> getArchiveStatus(FRANKFURT).problem().contains("write-once"));
     assertThat(getArchiveStatus(FRANKFURT).heldSize()).isZero();
   }
+
+  @Test
+  void failingUploadIsReported() {
+    startSmallNetwork(4);
+    SimulatedObjectStore store = setNewArchive(FRANKFURT);
+    simulation.runFor(Duration.ofSeconds(3));
+
+    store.setFull(true);
+    growLedger(500);
+
+    runUntil("the report", () -> getArchiveStatus(FRANKFURT).problem().contains("upload fails"));
+    store.setFull(false);
+    runUntil("its end", () -> getArchiveStatus(FRANKFURT).problem().isEmpty());
+  }
+
+  @Test
+  void storeThatLosesEachUploadIsReportedAndNotFilled() {
+    startSmallNetwork(4);
+    growLedger(200);
+    simulation.getBanks().stopTraffic();
+    SimulatedObjectStore store = setNewArchive(FRANKFURT);
+    store.setNewObjectsUnreadable(true);
+
+    simulation.runFor(Duration.ofMinutes(5));
+
+    assertThat(getArchiveStatus(FRANKFURT).problem()).contains("could not be read back");
+    assertThat(store.listNames("segment-0.")).hasSizeLessThanOrEqualTo(4 * 6);
+  }
 }

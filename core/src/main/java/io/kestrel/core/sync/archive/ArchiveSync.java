@@ -198,7 +198,7 @@ public final class ArchiveSync {
     long retainedCount = history.settings().retainedEntryCount();
     return new ArchiveStatus(
         Objects.toString(history.settings().location(), ""),
-        monitor.getProblem(),
+        describeProblem(),
         retainedCount,
         history.heldSize(),
         floor,
@@ -208,6 +208,15 @@ public final class ArchiveSync {
         Math.max(0, history.droppedSize() - history.heldSize()),
         findings.listDamagedRanges().size(),
         departures.countUnverifiedEntries());
+  }
+
+  /** The status has its own fields for a refill and a repair, whose uploads may lack a source. */
+  private String describeProblem() {
+    return monitor.getProblem().isEmpty()
+            && context.getHistory().holdsDroppedPrefix()
+            && findings.listDamagedRanges().isEmpty()
+        ? certifier.getProblem()
+        : monitor.getProblem();
   }
 
   private boolean isReady() {

@@ -1,5 +1,6 @@
 package io.kestrel.core.sync.archive;
 
+import java.util.concurrent.TimeUnit;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.ledger.Archive;
 import io.kestrel.protocol.command.ArchivedRange;
@@ -21,11 +22,23 @@ import org.jspecify.annotations.Nullable;
  * voter would, but each after another delay, so usually one does. Used on the replica thread.
  */
 final class HistoryCertifier {
+  private static final long BASE_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** The longest backoff is 68 minutes. */
+  private static final int MAX_BACKOFF_EXPONENT = 10;
+
   private final ArchiveContext context;
   private final ArchiveFetcher fetcher;
   private final NavigableMap<Long, HistoryProposal> proposalsByStart = new TreeMap<>();
   private final RankDelay appendDelay = new RankDelay();
   private final RankDelay repairDelay = new RankDelay();
+
+  /** The own uploads that were damaged since the region's last record or setting. */
+  private int damagedUploadCount;
+
+  private long sequence;
+  private String lastDamage = "";
+  private long nextUploadNanos = Long.MIN_VALUE;
 
   /** Measures how long the range at one position has been due. */
   private final class RankDelay {
@@ -61,8 +74,22 @@ final class HistoryCertifier {
             .orElse(null);
   }
 
+  /** Returns why this replica's uploads fail; empty if they do not. */
+  String getProblem() {
+    if (damagedUploadCount > 1) {
+      return damagedUploadCount + " uploads in a row could not be read back: " + lastDamage;
+    }
+    return proposalsByStart.values().stream()
+        .map(HistoryProposal::getUploadProblem)
+        .filter(problem -> !problem.isEmpty())
+        .findFirst()
+        .map(problem -> "an upload fails: " + problem)
+        .orElse("");
+  }
+
   /** {@code isReady} tells that this replica is complete, and its region's store is usable. */
   void onTick(boolean isReady, Collection<ArchivedRange> damagedRanges) {
+    updateBackoff();
     proposalsByStart.values().removeIf(HistoryProposal::cancelIfObsolete);
     Configuration configuration = context.findConfiguration();
     if (configuration == null || !isReady) {
@@ -79,6 +106,22 @@ final class HistoryCertifier {
             .orElse(null);
     continueProposal(configuration, damaged, repairDelay);
     continueProposal(configuration, new RangePolicy(context).findNextRange(), appendDelay);
+  }
+
+  /** Nothing deletes an upload, so a store that damages each one must not get them at full rate. */
+  private void updateBackoff() {
+    if (sequence != context.getHistory().sequence()) {
+      sequence = context.getHistory().sequence();
+      damagedUploadCount = 0;
+      nextUploadNanos = Long.MIN_VALUE;
+    }
+    for (HistoryProposal proposal : proposalsByStart.values()) {
+      if (!proposal.getDamage().isEmpty()) {
+        lastDamage = proposal.getDamage();
+        int exponent = Math.min(damagedUploadCount++, MAX_BACKOFF_EXPONENT);
+        nextUploadNanos = context.getNowNanos() + (BASE_BACKOFF_NANOS << exponent);
+      }
+    }
   }
 
   private boolean awaitsRetry(long start) {
@@ -103,6 +146,7 @@ final class HistoryCertifier {
       List<ArchiveObject> objects =
           hasArchive ? ArchiveObject.listObjects(context, range) : List.of();
       if (objects == null
+          || context.getNowNanos() < nextUploadNanos
           || !delay.hasElapsed(
               due.start(),
               computeRank(configuration, due.start())

@@ -41,7 +41,7 @@ final class HistoryProposal {
   private long roundCount;
   private long nextRoundNanos = Long.MIN_VALUE;
   private boolean isVerifying;
-  private boolean isDamaged;
+  private String damage = "";
 
   HistoryProposal(
       ArchiveContext context,
@@ -75,11 +75,20 @@ final class HistoryProposal {
                 && Objects.equals(
                     archive.findRange(range.start()), current.findRange(range.start())));
     boolean isObsolete =
-        isDamaged || !hasSameTarget || !new RangePolicy(context).acceptsRange(range);
+        !damage.isEmpty() || !hasSameTarget || !new RangePolicy(context).acceptsRange(range);
     if (isObsolete && upload != null) {
       upload.cancel();
     }
     return isObsolete;
+  }
+
+  /** Returns why the read-back of the finished upload failed; empty unless it did. */
+  String getDamage() {
+    return damage;
+  }
+
+  String getUploadProblem() {
+    return upload == null ? "" : upload.getProblem();
   }
 
   boolean awaitsRetry() {
@@ -156,7 +165,7 @@ final class HistoryProposal {
               uploaded,
               outcome -> {
                 isVerifying = false;
-                isDamaged = outcome.isDamaged();
+                damage = outcome.isDamaged() ? outcome.problem() : "";
               });
     }
   }

@@ -43,6 +43,7 @@ final class RangeUpload {
       Collections.synchronizedList(new ArrayList<>());
 
   private @Nullable ArchivedRange uploadedRange;
+  private String lastProblem = "";
   private int runningObjectCount;
   private long retryNanos = Long.MIN_VALUE;
 
@@ -62,6 +63,11 @@ final class RangeUpload {
   /** Returns null until the upload is complete. */
   @Nullable ArchivedRange findUploadedRange() {
     return uploadedRange;
+  }
+
+  /** Returns why the last object failed; empty if it was created. */
+  String getProblem() {
+    return uploadedRange == null ? lastProblem : "";
   }
 
   boolean awaitsRetry() {
@@ -106,6 +112,7 @@ final class RangeUpload {
   /** {@code problem} is empty after a success. */
   private void finishObject(String problem) {
     runningObjectCount--;
+    lastProblem = problem;
     if (!problem.isEmpty()) {
       context.environment().diagnostics().recordRejection("archive_upload_failed", "%s", problem);
       retryNanos = Math.max(retryNanos, context.getNowNanos() + RETRY_DELAY_NANOS);
