@@ -1,5 +1,7 @@
 package io.kestrel.cli.operator;
 
+import io.kestrel.support.GenesisFile;
+import io.kestrel.core.store.ArchiveOwner;
 import io.kestrel.cli.server.ReplicaOption;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.protocol.command.ArchiveLocation;
@@ -53,11 +55,14 @@ public final class ArchiveCommand {
     ReplicaConfiguration configuration = replica.readConfiguration();
     ObjectStore store =
         ObjectStores.createForDataDirectory(configuration.dataDirectory()).openStore(location);
-    String owner = ObjectStores.assignStore(store, configuration.region());
-    if (!configuration.region().equals(owner)) {
-      throw new InputException(
-          "%s has owner=%s, expected %s; each region needs its own store"
-              .formatted(location, owner, configuration.region()));
+    var owner =
+        new ArchiveOwner(
+            configuration.region(), GenesisFile.read(configuration.genesisFile()).getNetworkId());
+    String mismatch =
+        owner.describeMismatch(
+            Objects.requireNonNullElse(ObjectStores.assignStore(store, owner.formatText()), ""));
+    if (!mismatch.isEmpty()) {
+      throw new InputException(location + " " + mismatch);
     }
     boolean isWriteOnce = store.isWriteOnce();
     output.print(
@@ -65,7 +70,7 @@ public final class ArchiveCommand {
         "%s belongs to %s. %s"
             .formatted(
                 location,
-                owner,
+                owner.regionName(),
                 isWriteOnce
                     ? "It is write-once."
                     : "Warning: this replica can replace or delete its objects. Make it write-once,"

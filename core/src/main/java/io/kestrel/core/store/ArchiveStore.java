@@ -44,7 +44,7 @@ public interface ArchiveStore {
     void close();
   }
 
-  /** Returns the name of the region for which an operator has initialized the store, or null. */
+  /** Returns the text of the store's {@link ArchiveOwner}, or null before its initialization. */
   @Nullable String readOwner();
 
   /** Returns whether the store refuses to replace and to delete an object that this creates. */

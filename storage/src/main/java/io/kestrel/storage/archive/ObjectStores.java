@@ -1,5 +1,6 @@
 package io.kestrel.storage.archive;
 
+import io.kestrel.core.store.ArchiveOwner;
 import java.time.Duration;
 import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.protocol.command.ArchiveLocation;
@@ -31,10 +32,10 @@ public final class ObjectStores {
         dataDirectory.toAbsolutePath().normalize().resolveSibling(CREDENTIALS_FILE_NAME));
   }
 
-  /** Assigns {@code store} to a region unless it has an owner, and returns its owner. */
-  public static @Nullable String assignStore(ObjectStore store, String regionName) {
+  /** Assigns {@code store} unless it has an owner, and returns its owner. */
+  public static @Nullable String assignStore(ObjectStore store, String owner) {
     store.createObject(
-        OWNER_OBJECT_NAME, ByteRangeSource.wrap(regionName.getBytes(StandardCharsets.UTF_8)));
+        OWNER_OBJECT_NAME, ByteRangeSource.wrap(owner.getBytes(StandardCharsets.UTF_8)));
     return readOwner(store);
   }
 
@@ -42,7 +43,7 @@ public final class ObjectStores {
     byte[] bytes =
         store
             .selectVersion(store.findFirstVersion(OWNER_OBJECT_NAME))
-            .readRange(OWNER_OBJECT_NAME, 0, Names.MAX_NAME_BYTES);
+            .readRange(OWNER_OBJECT_NAME, 0, ArchiveOwner.MAX_TEXT_BYTES);
     return bytes == null
         ? null
         : new String(bytes, StandardCharsets.UTF_8).replaceAll("[^!-~]", "?");

@@ -1,5 +1,10 @@
 package io.kestrel.testkit.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.kestrel.storage.archive.ObjectStores;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.core.store.ArchiveOwner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.command.ArchiveLocation;
@@ -26,6 +31,23 @@ class ArchiveStoreCheckTest extends ArchiveScenarioSteps {
 
     runUntil("the report", () -> getArchiveStatus(FRANKFURT).problem().contains("write-once"));
     assertThat(getArchiveStatus(FRANKFURT).heldSize()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void storeIsUsedOnlyByTheNetworkThatItNames(boolean isOwnNetwork) {
+    startSmallNetwork(4);
+    SimulatedObjectStore store = setNewArchive(FRANKFURT);
+    store.deleteObjects("owner");
+    Hash networkId = isOwnNetwork ? simulation.getGenesis().getNetworkId() : Hash.ZERO;
+    var owner = new ArchiveOwner(simulation.getRegions().get(FRANKFURT), networkId);
+    var _ = ObjectStores.assignStore(store, owner.formatText());
+
+    growLedger(500);
+    simulation.runFor(TIME_TO_VOTE);
+
+    assertThat(getArchiveStatus(FRANKFURT).problem().isEmpty()).isEqualTo(isOwnNetwork);
+    assertThat(getArchiveStatus(FRANKFURT).heldSize() > 0).isEqualTo(isOwnNetwork);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.kestrel.core.sync.archive;
 
+import io.kestrel.core.store.ArchiveOwner;
 import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.ArchiveStore;
@@ -21,7 +22,7 @@ final class ArchiveMonitor {
   private static final long PROTECTION_RETRY_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final String NOT_CHECKED = "the store has not responded";
 
-  private record Probe(@Nullable String owner, boolean isWriteOnce) {}
+  private record Probe(String ownerProblem, boolean isWriteOnce) {}
 
   private final ArchiveContext context;
   private SetArchive settings = SetArchive.NO_ARCHIVE;
@@ -84,27 +85,29 @@ final class ArchiveMonitor {
     }
     isProbing = true;
     nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
-    String regionName =
-        context.signer().ledger().getClusters().get(context.signer().clusterId()).getName();
+    var expected =
+        new ArchiveOwner(
+            context.signer().ledger().getClusters().get(context.signer().clusterId()).getName(),
+            context.signer().signing().networkId());
     boolean checksProtection = !settings.allowsMutableStore() && nowNanos >= protectionExpiryNanos;
     context.submitTask(
         Workers.Pool.ARCHIVE_READS,
         () -> {
           ArchiveStore store = context.storage().archives().openStore(location);
-          String owner = store.readOwner();
+          String ownerProblem = describeOwnerProblem(store.readOwner(), expected);
           return new Probe(
-              owner, regionName.equals(owner) && checksProtection && store.isWriteOnce());
+              ownerProblem, ownerProblem.isEmpty() && checksProtection && store.isWriteOnce());
         },
         outcome -> {
           Probe probe = outcome.value();
           isProbing = false;
           isReachable = probe != null;
-          if (checksProtection && probe != null && regionName.equals(probe.owner())) {
+          if (checksProtection && probe != null && probe.ownerProblem().isEmpty()) {
             isWriteOnce = probe.isWriteOnce();
             protectionExpiryNanos =
                 nowNanos + (isWriteOnce ? PROTECTION_LIFETIME_NANOS : PROTECTION_RETRY_NANOS);
           }
-          setProblem(probe == null ? outcome.problem() : describeProblem(probe, regionName));
+          setProblem(probe == null ? outcome.problem() : describeProblem(probe));
         });
   }
 
@@ -112,13 +115,17 @@ final class ArchiveMonitor {
     return isProbing && context.getNowNanos() > nextProbeNanos;
   }
 
-  private String describeProblem(Probe probe, String regionName) {
-    if (probe.owner() == null) {
+  private static String describeOwnerProblem(@Nullable String owner, ArchiveOwner expected) {
+    if (owner == null) {
       return "the store has no owner; mount it, or run `kestrel archive init`";
     }
-    if (!probe.owner().equals(regionName)) {
-      return "the store has owner=%s, expected %s; each region needs its own store"
-          .formatted(probe.owner(), regionName);
+    String mismatch = expected.describeMismatch(owner);
+    return mismatch.isEmpty() ? "" : "the store " + mismatch;
+  }
+
+  private String describeProblem(Probe probe) {
+    if (!probe.ownerProblem().isEmpty()) {
+      return probe.ownerProblem();
     }
     return isWriteOnce || settings.allowsMutableStore()
         ? ""
