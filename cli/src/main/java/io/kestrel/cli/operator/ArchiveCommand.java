@@ -1,9 +1,8 @@
 package io.kestrel.cli.operator;
 
-import io.kestrel.support.GenesisFile;
-import io.kestrel.core.store.ArchiveOwner;
 import io.kestrel.cli.server.ReplicaOption;
 import io.kestrel.command.OutputOptions;
+import io.kestrel.core.store.ArchiveOwner;
 import io.kestrel.protocol.command.ArchiveLocation;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.Scope;
@@ -11,6 +10,7 @@ import io.kestrel.protocol.command.SetArchive;
 import io.kestrel.server.config.ReplicaConfiguration;
 import io.kestrel.storage.archive.ObjectStore;
 import io.kestrel.storage.archive.ObjectStores;
+import io.kestrel.support.GenesisFile;
 import io.kestrel.support.InputException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

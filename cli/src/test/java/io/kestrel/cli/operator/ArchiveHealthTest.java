@@ -1,6 +1,7 @@
 package io.kestrel.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.training.EmbeddedNetwork;
 import java.nio.file.Files;

@@ -1,6 +1,5 @@
 package io.kestrel.core.replica;
 
-import io.kestrel.core.sync.SyncStatus;
 import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.core.api.ClientService;
 import io.kestrel.core.chain.Chain;
@@ -32,6 +31,7 @@ import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.BalanceIndex;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.StateSync;
+import io.kestrel.core.sync.SyncStatus;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.command.RulesReport;
@@ -301,7 +301,9 @@ public final class Replica {
   /** An empty ledger has no gap, but is the whole history only on a disk that may vote. */
   private SyncStatus getSyncStatus() {
     SyncStatus status = sync.getStatus();
-    return state.ledger.getSize() == 0 && !isReadyToVote() ? status.withIncompleteHistory() : status;
+    return state.ledger.getSize() == 0 && !isReadyToVote()
+        ? status.withIncompleteHistory()
+        : status;
   }
 
   private Map<String, Long> measureQueueDepths() {

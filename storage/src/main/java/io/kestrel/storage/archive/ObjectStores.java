@@ -1,13 +1,12 @@
 package io.kestrel.storage.archive;
 
 import io.kestrel.core.store.ArchiveOwner;
-import java.time.Duration;
 import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.protocol.command.ArchiveLocation;
-import io.kestrel.protocol.genesis.Names;
 import io.kestrel.storage.disk.ByteRangeSource;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +61,8 @@ public final class ObjectStores {
   private ObjectStore createStore(ArchiveLocation location) {
     ArchiveLocation.Bucket bucket = location.findBucket();
     return bucket == null
-        ? new TimeLimitedObjectStore(new DirectoryObjectStore(Path.of(location.text())), location.text(), DIRECTORY_TIMEOUT)
+        ? new TimeLimitedObjectStore(
+            new DirectoryObjectStore(Path.of(location.text())), location.text(), DIRECTORY_TIMEOUT)
         : new S3ObjectStore(new S3Bucket(bucket, credentialsFile), "");
   }
 }

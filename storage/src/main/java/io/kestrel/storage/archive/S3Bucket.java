@@ -1,12 +1,10 @@
 package io.kestrel.storage.archive;
 
-import software.amazon.awssdk.core.retry.RetryMode;
-import software.amazon.awssdk.utils.FunctionalUtils;
+import io.kestrel.core.store.ArchiveUnavailableException;
+import io.kestrel.protocol.command.ArchiveLocation;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
-import io.kestrel.core.store.ArchiveUnavailableException;
-import io.kestrel.protocol.command.ArchiveLocation;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,7 +19,7 @@ import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.http.urlconnection.ProxyConfiguration;
+import software.amazon.awssdk.core.retry.RetryMode;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.Profile;
 import software.amazon.awssdk.profiles.ProfileFile;
@@ -29,6 +27,7 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.FunctionalUtils;
 
 /**
  * A bucket. Its endpoint, region and credentials are explicit, so the SDK consults no default
@@ -75,7 +74,8 @@ final class S3Bucket {
   /** The SDK's own connections would use the proxy of the JVM's properties. */
   private static HttpURLConnection openConnection(URI uri) {
     var connection =
-        (HttpURLConnection) FunctionalUtils.invokeSafely(() -> uri.toURL().openConnection(Proxy.NO_PROXY));
+        (HttpURLConnection)
+            FunctionalUtils.invokeSafely(() -> uri.toURL().openConnection(Proxy.NO_PROXY));
     connection.setConnectTimeout((int) CONNECTION_TIMEOUT.toMillis());
     connection.setReadTimeout((int) SOCKET_TIMEOUT.toMillis());
     return connection;

@@ -1,13 +1,9 @@
 package io.kestrel.storage.archive;
 
-import software.amazon.awssdk.utils.FunctionalUtils;
-import software.amazon.awssdk.utils.Md5Utils;
-import software.amazon.awssdk.core.exception.RetryableException;
-import java.io.InputStream;
-import java.io.IOException;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.storage.disk.ByteRangeSource;
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.util.List;
 import java.util.Optional;
@@ -16,10 +12,14 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ObjectVersion;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.utils.FunctionalUtils;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** The objects of a bucket. Reads ask for {@code version}; an empty one is S3's {@code null}. */
 record S3ObjectStore(S3Bucket bucket, String version) implements ObjectStore {
@@ -96,7 +96,13 @@ record S3ObjectStore(S3Bucket bucket, String version) implements ObjectStore {
         .sendRequest(
             client ->
                 client.putObject(
-                    request -> request.bucket(bucket.getName()).key(name).contentMD5(checksum).ifNoneMatch("*"), body),
+                    request ->
+                        request
+                            .bucket(bucket.getName())
+                            .key(name)
+                            .contentMD5(checksum)
+                            .ifNoneMatch("*"),
+                    body),
             HttpURLConnection.HTTP_PRECON_FAILED)
         .map(response -> normalizeVersion(response.versionId()))
         .or(() -> readVersion(name))
@@ -119,7 +125,11 @@ record S3ObjectStore(S3Bucket bucket, String version) implements ObjectStore {
     Stream.<Function<S3Client, ?>>of(
             client ->
                 client.putObject(
-                    request -> request.bucket(bucket.getName()).key(name).contentMD5(Md5Utils.md5AsBase64(new byte[2])),
+                    request ->
+                        request
+                            .bucket(bucket.getName())
+                            .key(name)
+                            .contentMD5(Md5Utils.md5AsBase64(new byte[2])),
                     RequestBody.fromBytes(new byte[2])),
             client ->
                 client.deleteObject(

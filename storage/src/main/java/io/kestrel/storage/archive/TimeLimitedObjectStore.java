@@ -28,7 +28,8 @@ final class TimeLimitedObjectStore implements ObjectStore {
   private static final int LONG_TIMEOUT_FACTOR = 6;
 
   private static final Executor EXECUTOR =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("archive-call-", 0).daemon().factory());
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("archive-call-", 0).daemon().factory());
 
   private final ObjectStore store;
   private final String location;

@@ -1,18 +1,19 @@
 package io.kestrel.testkit.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.kestrel.storage.archive.ObjectStores;
-import io.kestrel.protocol.crypto.Hash;
-import io.kestrel.core.store.ArchiveOwner;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.core.store.ArchiveOwner;
+import io.kestrel.core.store.EntryStore;
 import io.kestrel.protocol.command.ArchiveLocation;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.storage.archive.ObjectStores;
 import io.kestrel.testkit.disk.SimulatedObjectStore;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Stores that respond, and yet must not be relied on. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -48,6 +49,27 @@ class ArchiveStoreCheckTest extends ArchiveScenarioSteps {
 
     assertThat(getArchiveStatus(FRANKFURT).problem().isEmpty()).isEqualTo(isOwnNetwork);
     assertThat(getArchiveStatus(FRANKFURT).heldSize() > 0).isEqualTo(isOwnNetwork);
+  }
+
+  @Test
+  void noRegionDeletesEntriesWhileAnotherRegionsStoreIsDown() {
+    startSmallNetwork(4, 4);
+    SimulatedObjectStore store = setNewArchive(FRANKFURT);
+    ArchiveLocation other = simulation.getArchives().createStore(SINGAPORE);
+    var _ = simulation.getArchives().setArchive(SINGAPORE, other, 1_000);
+    dropFirstRun(FRANKFURT);
+    store.setDown(true);
+    simulation.runFor(TIME_TO_VOTE);
+    EntryStore entries = getLeader(SINGAPORE).getStorage().entries();
+    long firstPosition = entries.getFirstFilePosition();
+
+    growLedger(2_500);
+    simulation.runFor(TIME_TO_VOTE);
+
+    assertThat(entries.getFirstFilePosition()).isEqualTo(firstPosition);
+    assertThat(getArchiveStatus(SINGAPORE).overdueEntryCount()).isGreaterThan(1_000);
+    store.setDown(false);
+    runUntil("the deletion", () -> entries.getFirstFilePosition() > 1_000);
   }
 
   @Test

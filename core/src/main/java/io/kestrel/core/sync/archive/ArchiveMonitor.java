@@ -1,10 +1,10 @@
 package io.kestrel.core.sync.archive;
 
-import io.kestrel.core.store.ArchiveOwner;
-import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.store.ArchiveOwner;
 import io.kestrel.core.store.ArchiveStore;
 import io.kestrel.protocol.command.ArchiveLocation;
+import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.protocol.command.SetArchive;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,8 @@ final class ArchiveMonitor {
 
   /**
    * Returns whether {@code range} is as protected as the settings require. An upload without
-   * versions shows that versioning may have been suspended since the last check, so it repeats that.
+   * versions shows that versioning may have been suspended since the last check, so it repeats
+   * that.
    */
   boolean checkVersions(ArchivedRange range) {
     ArchiveLocation location = settings.location();

@@ -178,7 +178,9 @@ public final class ArchiveSync {
   }
 
   public Supplier<SyncResponse> prepareSignature(PublicKey requester, HistoryStatement statement) {
-    return monitor.checkVersions(statement.range()) ? signer.prepareSignature(requester, statement) : SyncResponse.Unavailable::new;
+    return monitor.checkVersions(statement.range())
+        ? signer.prepareSignature(requester, statement)
+        : SyncResponse.Unavailable::new;
   }
 
   public Supplier<SyncResponse> prepareRoots(SyncRequest.GetSegmentRoots request) {
@@ -204,7 +206,11 @@ public final class ArchiveSync {
         floor,
         history.archive() == null
             ? 0
-            : Math.max(0, context.signer().ledger().getSize() - floor - retainedCount),
+            : Math.max(
+                0,
+                context.signer().ledger().getSize()
+                    - Math.min(floor, context.storage().entries().getFirstFilePosition())
+                    - retainedCount),
         Math.max(0, history.droppedSize() - history.heldSize()),
         findings.listDamagedRanges().size(),
         departures.countUnverifiedEntries());

@@ -1,6 +1,5 @@
 package io.kestrel.core.sync.archive;
 
-import java.util.concurrent.TimeUnit;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.ledger.Archive;
 import io.kestrel.protocol.command.ArchivedRange;
@@ -14,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
