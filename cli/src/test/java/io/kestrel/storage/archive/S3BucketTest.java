@@ -10,6 +10,7 @@ import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.protocol.command.ArchiveLocation;
 import io.kestrel.storage.disk.ByteRangeSource;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ProxySelector;
 import java.nio.file.Files;
@@ -36,7 +37,7 @@ class S3BucketTest {
 
   @BeforeEach
   void startServer() throws IOException {
-    server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", this::handleRequest);
     server.start();
     Path credentials =
@@ -85,7 +86,8 @@ class S3BucketTest {
   @Test
   void proxyOfTheJvmIsNotConsulted() {
     ProxySelector previous = ProxySelector.getDefault();
-    ProxySelector.setDefault(ProxySelector.of(new InetSocketAddress("127.0.0.1", 1)));
+    ProxySelector.setDefault(
+        ProxySelector.of(new InetSocketAddress(InetAddress.getLoopbackAddress(), 1)));
     try {
       assertThat(store.readRange("object", 0, CONTENT.length)).isEqualTo(CONTENT);
     } finally {
