@@ -26,13 +26,21 @@ final class AccountTable {
   private static final int HELD_AMOUNT = 1;
   private static final int INCOMING_AMOUNT = 2;
 
-  final RowTable rows = new RowTable(COLUMN_COUNT);
+  final RowTable rows;
 
   /**
    * The totals of the open reservations from and to each account that has any, by its row. Other
    * accounts pay neither memory nor a cache miss for them.
    */
   final RowTable holds = new RowTable(HOLD_COLUMN_COUNT);
+
+  AccountTable() {
+    this(new RowTable(COLUMN_COUNT));
+  }
+
+  AccountTable(RowTable rows) {
+    this.rows = rows;
+  }
 
   void addAccount(long number, int bankRow, int currencyCode, long creditLimit) {
     int row = rows.addRow(number);

@@ -37,8 +37,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -419,18 +417,9 @@ public final class Ledger {
     return registry.accounts.rows.getRowCount();
   }
 
-  /** Returns the accounts of the selected banks in a range of the order of opening. */
-  public Stream<Account> streamAccounts(int firstIndex, int endIndex, IntPredicate bankIdFilter) {
-    return IntStream.range(firstIndex, endIndex)
-        .filter(
-            row ->
-                bankIdFilter.test(
-                    registry.banks.getBank(registry.accounts.getBankRow(row)).bankId()))
-        .mapToObj(registry::getAccount);
-  }
-
-  public List<BankLimit> listLimits(IntPredicate bankIdFilter) {
-    return registry.limits.listLimits(bankIdFilter);
+  /** Returns a view that is current until {@link #getMembershipVersion} changes. */
+  public RegistryView createRegistryView() {
+    return new RegistryView(registry, getClusters());
   }
 
   public @Nullable Bank findBank(int bankId) {
@@ -534,7 +523,7 @@ public final class Ledger {
     return predecessors;
   }
 
-  /** Returns a local counter that changes whenever any {@link ClusterState} may have. */
+  /** Returns a local counter that changes with each entry but a transfer's, and with a restore. */
   public long getMembershipVersion() {
     return membershipVersion;
   }

@@ -21,7 +21,15 @@ final class LimitTable {
   private static final long NO_DAY = -1;
   private static final long MILLIS_PER_DAY = TimeUnit.DAYS.toMillis(1);
 
-  final RowTable rows = new RowTable(COLUMN_COUNT);
+  final RowTable rows;
+
+  LimitTable() {
+    this(new RowTable(COLUMN_COUNT));
+  }
+
+  LimitTable(RowTable rows) {
+    this.rows = rows;
+  }
 
   /** Sets the limits. What the bank has paid today under earlier limits still counts. */
   void setLimits(int bankId, int currencyCode, long maxTransferAmount, long maxDailyAmount) {

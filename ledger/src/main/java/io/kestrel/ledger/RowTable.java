@@ -185,6 +185,17 @@ public final class RowTable {
     return new TableImage(columnCount, rowCount, Arrays.copyOf(pages, pageCount), sharedGeneration);
   }
 
+  /**
+   * Returns a table with the current pages, for reads by row alone. It sees each later write that
+   * no image has turned into a copy.
+   */
+  RowTable shareRows() {
+    RowTable shared = new RowTable(columnCount);
+    shared.pages = Arrays.copyOf(pages, Math.ceilDiv(rowCount, ROWS_PER_PAGE));
+    shared.rowCount = rowCount;
+    return shared;
+  }
+
   /** Stops preserving this table's own {@code image}, which nobody may read from now on. */
   public void release(TableImage image) {
     imageGenerations.remove(image.getGeneration());

@@ -6,6 +6,7 @@ import io.kestrel.core.api.call.ExecutedState;
 import io.kestrel.core.api.call.LedgerLookups;
 import io.kestrel.core.api.operator.OperatorCommands;
 import io.kestrel.core.api.operator.OperatorReads;
+import io.kestrel.core.api.operator.RegistryReads;
 import io.kestrel.core.api.operator.RoleMoves;
 import io.kestrel.core.api.read.ConfigurationReads;
 import io.kestrel.core.api.read.DayReads;
@@ -53,6 +54,7 @@ record CallRouter(
     ConfigurationReads configurations,
     OperatorCommands commands,
     RoleMoves roleMoves,
+    RegistryReads registry,
     OperatorReads operatorReads) {
   /** The largest valid call is a command of 256 KiB. */
   static final int MAX_CALL_BYTES = 260 << 10;
@@ -113,7 +115,7 @@ record CallRouter(
       case MOVE_LEADER -> queueRead(session, call, roleMoves::moveLeader);
       case MOVE_COORDINATOR -> queueRead(session, call, roleMoves::moveCoordinator);
       case GET_OPERATOR_STATUS -> queueRead(session, call, operatorReads::getOperatorStatus);
-      case LIST_REGISTRY -> queueRead(session, call, operatorReads::listRegistry);
+      case LIST_REGISTRY -> queueRead(session, call, registry::listRegistry);
       case GET_MEMBERSHIP -> queueRead(session, call, operatorReads::getMembership);
       case CALL_NOT_SET ->
           throw new CallException(

@@ -7,6 +7,7 @@ import io.kestrel.core.api.checkpoint.CheckpointSampler;
 import io.kestrel.core.api.checkpoint.StatementSigner;
 import io.kestrel.core.api.operator.OperatorCommands;
 import io.kestrel.core.api.operator.OperatorReads;
+import io.kestrel.core.api.operator.RegistryReads;
 import io.kestrel.core.api.operator.RoleMoves;
 import io.kestrel.core.api.read.BalanceIndexer;
 import io.kestrel.core.api.read.ConfigurationReads;
@@ -178,6 +179,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
                 backend.agreement(),
                 backend.coordinatorMonitor(),
                 environment),
+            new RegistryReads(ledger, steps, environment.scheduler()),
             new OperatorReads(
                 state,
                 ledger,

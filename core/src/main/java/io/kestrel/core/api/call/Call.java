@@ -27,6 +27,7 @@ public final class Call {
   private BooleanSupplier isAnswerObsolete = () -> false;
   private Runnable restart = () -> {};
   private @Nullable ReadQuota quota;
+  private int chargedBytes;
   private boolean finished;
 
   public Call(ClientFrame frame, Outbox outbox) {
@@ -68,6 +69,11 @@ public final class Call {
   /** Runs {@code work} on a worker, in the turn of the call's quota. */
   public void submitTask(Supplier<WorkerQueue.Result> work) {
     getQuota().workerQueue.addTask(outbox, work);
+  }
+
+  /** Records that the {@link WorkerQueue} has counted this much of the answer. */
+  public void addChargedBytes(int sizeBytes) {
+    chargedBytes += sizeBytes;
   }
 
   /** Sets the wait that the end of the call cancels, so that it retains no uncharged memory. */
@@ -141,8 +147,15 @@ public final class Call {
     if (isAnswerObsolete.getAsBoolean()) {
       runStep(restart);
     } else {
-      finish(() -> outbox.send(answer.setCallId(frame.getCallId())));
+      finish(() -> sendAnswer(answer.setCallId(frame.getCallId())));
     }
+  }
+
+  private void sendAnswer(ServerFrame.Builder answer) {
+    if (quota != null) {
+      quota.workerQueue.chargeBytes(Math.max(0, answer.build().getSerializedSize() - chargedBytes));
+    }
+    outbox.send(answer);
   }
 
   public void acknowledge() {
@@ -153,11 +166,11 @@ public final class Call {
     finish(() -> outbox.sendFailure(frame.getCallId(), failure));
   }
 
-  private void finish(Runnable sendAnswer) {
+  private void finish(Runnable sendFrame) {
     if (!finished) {
       finished = true;
       currentWait.cancel();
-      sendAnswer.run();
+      sendFrame.run();
       onFinished.run();
     }
   }

@@ -88,12 +88,13 @@ public final class ReadQuota {
 
   /** Returns whether a read may start now. If not, {@code onNextTurn} runs when one may. */
   public boolean tryStartRead(Runnable onNextTurn) {
-    if (startCount < MAX_STARTS_PER_TURN) {
+    long delayNanos = workerQueue.getDelayNanos();
+    if (startCount < MAX_STARTS_PER_TURN && delayNanos == 0) {
       startCount++;
       return true;
     }
     if (turnListeners.isEmpty()) {
-      var _ = scheduler.schedule(0, this::startTurn);
+      var _ = scheduler.schedule(delayNanos, this::startTurn);
     }
     turnListeners.add(onNextTurn);
     return false;

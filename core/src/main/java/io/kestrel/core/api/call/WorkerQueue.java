@@ -55,6 +55,16 @@ public final class WorkerQueue {
     startBatch();
   }
 
+  /** Counts bytes of an answer that no task has built. */
+  void chargeBytes(int sizeBytes) {
+    answerBytes.charge(sizeBytes);
+  }
+
+  /** Returns how long the principal's answers remain above their rate. */
+  long getDelayNanos() {
+    return answerBytes.getDelayNanos();
+  }
+
   private void startBatch() {
     if (batchCount == maxBatchCount) {
       return;

@@ -10,6 +10,7 @@ import io.kestrel.protocol.membership.VoterSignature;
 import io.kestrel.protocol.receipt.SignedStatement;
 import io.kestrel.protocol.receipt.Statement;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Signs statements with this replica's key of its cluster's executed configuration. */
@@ -30,6 +31,13 @@ public final class StatementSigner {
   /** Returns null if this replica's signature would not count in {@code configuration}. */
   public <T extends Statement> @Nullable SignedStatement<T> trySign(
       Configuration configuration, T statement) {
+    Supplier<SignedStatement<T>> task = createSigningTask(configuration, statement);
+    return task == null ? null : task.get();
+  }
+
+  /** Like {@link #trySign}, but leaves the encoding and the signature to a task for any thread. */
+  public <T extends Statement> @Nullable Supplier<SignedStatement<T>> createSigningTask(
+      Configuration configuration, T statement) {
     int voterIndex = configuration.findVoterIndex(identityKey);
     if (voterIndex < 0) {
       return null;
@@ -40,7 +48,9 @@ public final class StatementSigner {
     if (key == null || !statement.acceptsSigner(voter)) {
       return null;
     }
-    Signature signature = signing.sign(key, statement.getDomain(), statement);
-    return new SignedStatement<>(statement, new VoterSignature(voterIndex, signature));
+    return () -> {
+      Signature signature = signing.sign(key, statement.getDomain(), statement);
+      return new SignedStatement<>(statement, new VoterSignature(voterIndex, signature));
+    };
   }
 }

@@ -23,6 +23,7 @@ import io.kestrel.protocol.command.RulesReport;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.receipt.FrameBytes;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -39,6 +40,8 @@ public final class OperatorReads {
   private final RulesReport rulesReport;
   private final ReadSteps steps;
   private Supplier<Supplier<String>> statusDetails = () -> () -> "{}";
+  private List<ClusterMembership> clusterDescriptions = List.of();
+  private long describedVersion;
 
   public OperatorReads(
       ExecutedState state,
@@ -84,13 +87,6 @@ public final class OperatorReads {
             call.reply(ServerFrame.newBuilder().setOperatorStatus(status.setDetailsJson(details))));
   }
 
-  public void listRegistry(Call call, Permissions permissions) {
-    permissions.requireOperatorOrAuditor();
-    call.reply(
-        ServerFrame.newBuilder()
-            .setRegistryPage(RegistryPages.createPage(ledger, call.getFrame().getListRegistry())));
-  }
-
   public void getMembership(Call call, Permissions permissions) {
     permissions.requireOperatorOrAuditor();
     OperatorState networkOperators =
@@ -102,25 +98,41 @@ public final class OperatorReads {
             .setRulesVersion(ledger.getRulesVersion())
             .setStoresHistory(storesHistory.getAsBoolean())
             .setNetworkOperators(describeOperators(networkOperators));
-    ledger.getClusters().forEach(cluster -> membership.addClusters(describeCluster(cluster)));
-    if (!call.getFrame().getGetMembership().getChecksStoredHistory()) {
-      membership.getClustersBuilderList().forEach(this::withholdSilence);
+    boolean checksStoredHistory = call.getFrame().getGetMembership().getChecksStoredHistory();
+    for (ClusterMembership cluster : describeClusters()) {
+      membership.addClusters(checksStoredHistory ? cluster : withholdSilence(cluster));
     }
     call.reply(ServerFrame.newBuilder().setMembership(membership));
+  }
+
+  /** The replica thread describes all members once per tick, however many calls ask. */
+  private List<ClusterMembership> describeClusters() {
+    if (clusterDescriptions.isEmpty() || describedVersion != ledger.getMembershipVersion()) {
+      clusterDescriptions = ledger.getClusters().stream().map(this::describeCluster).toList();
+      describedVersion = ledger.getMembershipVersion();
+      steps.runAfterTick(() -> clusterDescriptions = List.of());
+    }
+    return clusterDescriptions;
   }
 
   /**
    * A client that does not check the stored history releases the disk of any silent retiring
    * member.
    */
-  private void withholdSilence(ClusterMembership.Builder cluster) {
-    for (MemberStatus.Builder member : cluster.getMembersBuilderList()) {
+  private ClusterMembership withholdSilence(ClusterMembership cluster) {
+    ClusterMembership.Builder edited = cluster.toBuilder();
+    for (int index = 0; index < cluster.getMembersCount(); index++) {
+      MemberStatus member = cluster.getMembers(index);
       if (member.getRole() == MemberStatus.MemberRole.MEMBER_ROLE_RETIRING
           && !member.getResponsive()) {
-        member.setResponsive(
-            cluster.getClusterId() != state.getClusterId() || !clusterStoresHistory.getAsBoolean());
+        edited
+            .getMembersBuilder(index)
+            .setResponsive(
+                cluster.getClusterId() != state.getClusterId()
+                    || !clusterStoresHistory.getAsBoolean());
       }
     }
+    return edited.build();
   }
 
   private ClusterMembership describeCluster(ClusterState cluster) {

@@ -1,11 +1,10 @@
 package io.kestrel.core.api.operator;
 
-import io.kestrel.core.api.call.Call;
 import io.kestrel.ledger.Account;
 import io.kestrel.ledger.Bank;
 import io.kestrel.ledger.BankKey;
 import io.kestrel.ledger.BankLimit;
-import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.RegistryView;
 import io.kestrel.protocol.api.ListRegistry;
 import io.kestrel.protocol.api.RegisteredAccount;
 import io.kestrel.protocol.api.RegisteredBank;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the answers to {@link ListRegistry}. They hold no balance, which operators may not see.
@@ -24,59 +24,67 @@ final class RegistryPages {
   /** A page ends once it has this many accounts, or this many keys and limits. */
   private static final int PAGE_ITEM_COUNT = 2048;
 
-  /** Bounds the time for which one call occupies the replica thread. */
+  /** Bounds the time for which one call occupies a worker. */
   private static final int MAX_SCANNED_ACCOUNT_COUNT = 1 << 17;
 
   private RegistryPages() {}
 
-  static RegistryPage createPage(Ledger ledger, ListRegistry query) {
-    Call.requireNonNegative("first_index", query.getFirstIndex());
+  static RegistryPage createPage(@Nullable Account account) {
+    RegistryPage.Builder page = RegistryPage.newBuilder();
+    if (account != null) {
+      page.addAccounts(
+          describeAccount(
+              new RegistryView.AccountSettings(
+                  account.number(),
+                  account.bankId(),
+                  account.currency(),
+                  account.creditLimit(),
+                  account.state())));
+    }
+    return page.build();
+  }
+
+  static RegistryPage createPage(RegistryView view, ListRegistry query) {
     RegistryPage.Builder page = RegistryPage.newBuilder();
     IntPredicate bankIdFilter = bankId -> !query.hasBankId() || bankId == query.getBankId();
-    if (query.hasAccountId()) {
-      Account account = ledger.findAccount(query.getAccountId());
-      if (account != null) {
-        page.addAccounts(describeAccount(account));
-      }
-    } else if (query.getAccounts()) {
-      addAccounts(page, ledger, query.getFirstIndex(), bankIdFilter);
+    if (query.getAccounts()) {
+      addAccounts(page, view, query.getFirstIndex(), bankIdFilter);
     } else {
       addBanks(
           page,
-          ledger,
+          view,
           query.getFirstIndex(),
-          ledger.listBanks().stream().filter(bank -> bankIdFilter.test(bank.bankId())).toList());
+          view.listBanks().stream().filter(bank -> bankIdFilter.test(bank.bankId())).toList());
     }
     return page.build();
   }
 
   private static void addAccounts(
-      RegistryPage.Builder page, Ledger ledger, int firstIndex, IntPredicate bankIdFilter) {
+      RegistryPage.Builder page, RegistryView view, int firstIndex, IntPredicate bankIdFilter) {
     int index = firstIndex;
-    while (index < ledger.getAccountCount()
+    while (index < view.getAccountCount()
         && index - firstIndex < MAX_SCANNED_ACCOUNT_COUNT
         && page.getAccountsCount() < PAGE_ITEM_COUNT) {
-      int endIndex = Math.min(index + PAGE_ITEM_COUNT, ledger.getAccountCount());
-      ledger
-          .streamAccounts(index, endIndex, bankIdFilter)
+      int endIndex = Math.min(index + PAGE_ITEM_COUNT, view.getAccountCount());
+      view.streamAccounts(index, endIndex, bankIdFilter)
           .map(RegistryPages::describeAccount)
           .forEach(page::addAccounts);
       index = endIndex;
     }
-    page.setNextIndex(index < ledger.getAccountCount() ? index : 0);
+    page.setNextIndex(index < view.getAccountCount() ? index : 0);
   }
 
   private static void addBanks(
-      RegistryPage.Builder page, Ledger ledger, int firstIndex, List<Bank> allBanks) {
+      RegistryPage.Builder page, RegistryView view, int firstIndex, List<Bank> allBanks) {
     List<Bank> banks = allBanks.stream().skip(firstIndex).limit(PAGE_ITEM_COUNT).toList();
     Set<Integer> bankIds = banks.stream().map(Bank::bankId).collect(Collectors.toSet());
     Map<Integer, List<BankLimit>> limitsByBankId =
-        ledger.listLimits(bankIds::contains).stream()
+        view.listLimits(bankIds::contains).stream()
             .collect(Collectors.groupingBy(BankLimit::bankId));
     int itemCount = 0;
     for (Bank bank : banks) {
       List<BankLimit> limits = limitsByBankId.getOrDefault(bank.bankId(), List.of());
-      page.addBanks(describeBank(ledger, bank, limits));
+      page.addBanks(describeBank(view, bank, limits));
       itemCount += bank.keys().size() + limits.size();
       if (itemCount >= PAGE_ITEM_COUNT) {
         break;
@@ -86,12 +94,12 @@ final class RegistryPages {
     page.setNextIndex(endIndex < allBanks.size() ? endIndex : 0);
   }
 
-  private static RegisteredBank describeBank(Ledger ledger, Bank bank, List<BankLimit> limits) {
+  private static RegisteredBank describeBank(RegistryView view, Bank bank, List<BankLimit> limits) {
     RegisteredBank.Builder description =
         RegisteredBank.newBuilder()
             .setBankId(bank.bankId())
             .setName(bank.name())
-            .setHomeRegion(ledger.getClusters().get(bank.homeClusterId()).getName())
+            .setHomeRegion(view.getRegionName(bank.homeClusterId()))
             .setSuspended(bank.suspended());
     for (BankKey key : bank.keys()) {
       description.addKeys(
@@ -109,7 +117,7 @@ final class RegistryPages {
     return description.build();
   }
 
-  private static RegisteredAccount describeAccount(Account account) {
+  private static RegisteredAccount describeAccount(RegistryView.AccountSettings account) {
     return RegisteredAccount.newBuilder()
         .setAccountId(account.number())
         .setBankId(account.bankId())

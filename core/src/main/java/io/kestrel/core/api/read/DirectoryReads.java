@@ -29,7 +29,7 @@ public record DirectoryReads(ExecutedState state, Ledger ledger, StatementReads 
       entries.add(remaining.next());
       itemCount += entries.getLast().countItems();
     }
-    statements.replySigned(
+    statements.replySignedOnWorker(
         call,
         new DirectoryPage(
             state.getClusterId(),

@@ -113,6 +113,10 @@ public final class ReadSteps {
         _ -> step.run());
   }
 
+  public void runAfterTick(Runnable task) {
+    scheduler.schedule(Scheduler.TICK_NANOS, task);
+  }
+
   private void scheduleRelease(WaitList<ExecutedState> waits) {
     scheduler.schedule(
         Scheduler.TICK_NANOS,
@@ -171,9 +175,13 @@ public final class ReadSteps {
         () -> {
           try {
             T result = task.get();
+            int sizeBytes = result instanceof Message answer ? answer.getSerializedSize() : 0;
             return new WorkerQueue.Result(
-                result instanceof Message answer ? answer.getSerializedSize() : 0,
-                () -> call.runStep(() -> onResult.accept(result)));
+                sizeBytes,
+                () -> {
+                  call.addChargedBytes(sizeBytes);
+                  call.runStep(() -> onResult.accept(result));
+                });
           } catch (EntryTask.PageRequired exception) {
             throw exception;
           } catch (RuntimeException exception) {

@@ -194,13 +194,23 @@ public final class StatementReads {
   }
 
   void replySigned(Call call, Statement statement) {
-    SignedStatement<Statement> signed = signer.trySign(state.requireConfiguration(), statement);
+    call.reply(createAnswerTask(statement).get().toBuilder());
+  }
+
+  /** For a statement whose encoding would delay the replica thread. */
+  void replySignedOnWorker(Call call, Statement statement) {
+    steps.runOnWorker(call, createAnswerTask(statement), answer -> call.reply(answer.toBuilder()));
+  }
+
+  private Supplier<ServerFrame> createAnswerTask(Statement statement) {
+    Supplier<SignedStatement<Statement>> signed =
+        signer.createSigningTask(state.requireConfiguration(), statement);
     if (signed == null) {
       throw new CallException(
           ErrorCode.NOT_A_VOTER,
           "this replica holds no signing key of epoch=%d; use a voter"
               .formatted(statement.epoch()));
     }
-    call.reply(ServerFrame.newBuilder().setStatement(FrameBytes.encode(signed)));
+    return () -> ServerFrame.newBuilder().setStatement(FrameBytes.encode(signed.get())).build();
   }
 }
