@@ -11,7 +11,7 @@ until the new session counted the region as unavailable.
 **Fix.** The SDK converts `WRONG_REGION` without `bank_moved` to `BEHIND`, for every call, if it has verified a move of the bank or the retirement of the named home.
 The poll for a bank's home reads the acknowledgements themselves, so it still follows a move back. The TypeScript client compares the voter's home generation with its own.
 
-**Limit.** A client that is configured with the new home, and has verified no move, has nothing to compare with. It reports the voters' `WRONG_REGION`.
+**Limit.** A client that is configured with the new home, and has verified no move, has nothing to compare with. [A later fix](new-client-wrong-region.md) covers it.
 
 **Tests.** In `BankMoveTest`: `refusesTemporarilyUntilTheNewHomeHasExecutedTheMove`, `followsAMoveBackFromAHomeThatHasExecutedNeitherMove` and `refusesTemporarilyUntilTheSuccessorHasExecutedTheRetirement`.
 In `bank-client.test.ts`: "reports BEHIND until the new home has executed the move, and follows a move back".

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /** A new SoftHSM token. SoftHSM's configuration is global, so a JVM has one token at a time. */
 public final class SoftHsmToken {
@@ -61,6 +62,26 @@ public final class SoftHsmToken {
 
   public void restoreToken() throws IOException {
     Files.move(directory.resolve("removed-tokens"), directory.resolve("tokens"));
+  }
+
+  /** Leaves the token, without its keys. */
+  public void removeKeys() throws IOException {
+    renameKeyFiles(".object", ".removed");
+  }
+
+  public void restoreKeys() throws IOException {
+    renameKeyFiles(".removed", ".object");
+  }
+
+  private void renameKeyFiles(String suffix, String newSuffix) throws IOException {
+    try (Stream<Path> files = Files.walk(directory.resolve("tokens"))) {
+      for (Path file : files.toList()) {
+        String name = String.valueOf(file.getFileName());
+        if (name.endsWith(suffix) && !name.equals("token.object")) {
+          Files.move(file, file.resolveSibling(name.replace(suffix, newSuffix)));
+        }
+      }
+    }
   }
 
   private static void runUtility(String... arguments) throws IOException {

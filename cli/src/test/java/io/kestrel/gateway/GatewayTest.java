@@ -24,10 +24,13 @@ import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.receipt.ReceiptFile;
 import io.kestrel.server.local.Polling;
 import io.kestrel.support.Json;
+import io.kestrel.testkit.fixture.KestrelProcess;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -51,6 +54,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -208,6 +212,49 @@ class GatewayTest extends GatewayTestBase {
       assertThatThrownBy(() -> sendHttps(context, request)).isInstanceOf(IOException.class);
       context.keyManager(caller.certificateFile().toFile(), caller.keyFile().toFile());
       assertThat(sendHttps(context, request)).contains("kestrel_gateway_ready");
+    }
+  }
+
+  @Test
+  void refusesToStartWithTheKeyOfAnotherCertificate() throws Exception {
+    SelfSignedIdentity renewed = SelfSignedIdentity.createFiles(directory, "renewed");
+    SelfSignedIdentity former = SelfSignedIdentity.createFiles(directory, "former");
+
+    assertStartFails(
+        2,
+        "is not the key of",
+        "--listen=127.0.0.1:1",
+        "--tls-certificate=" + renewed.certificateFile(),
+        "--tls-key=" + former.keyFile());
+  }
+
+  @Test
+  void refusesPlainHttpOnAnAddressThatIsNotLoopback() throws Exception {
+    assertStartFails(2, "--behind-proxy", "--listen=192.0.2.1:7400");
+    // The address is reserved for documentation, so no machine has it.
+    assertStartFails(1, "cannot listen", "--listen=192.0.2.1:7400", "--behind-proxy");
+  }
+
+  @Test
+  void exitsWithOneWhileItsPortIsInUse() throws Exception {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      assertStartFails(1, "cannot listen", "--listen=127.0.0.1:" + socket.getLocalPort());
+    }
+  }
+
+  private void assertStartFails(int expectedExitCode, String expectedText, String... options)
+      throws Exception {
+    List<String> command =
+        new ArrayList<>(
+            KestrelProcess.createCommand("gateway", "--profile", network.getProfileFile(3)));
+    command.addAll(List.of(options));
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    try {
+      assertThat(process.waitFor(2, TimeUnit.MINUTES)).isTrue();
+      assertThat(process.getInputStream()).asString(US_ASCII).contains(expectedText);
+      assertThat(process.exitValue()).isEqualTo(expectedExitCode);
+    } finally {
+      process.destroyForcibly();
     }
   }
 

@@ -65,6 +65,20 @@ class HsmTest {
   }
 
   @Test
+  void signsAgainOnceTheKeyFollowsItsToken() throws Exception {
+    Path keyFile = directory.resolve("bank.key");
+    runCommand("keygen", "--output", keyFile);
+    try (Pkcs11Signer signer = Pkcs11Signer.openKey(token.importKey(keyFile))) {
+      token.removeKeys();
+      assertThat(Polling.waitUntil(() -> !signer.isAvailable(), Duration.ofMinutes(1))).isTrue();
+
+      token.restoreKeys();
+
+      assertThat(Polling.waitUntil(signer::isAvailable, Duration.ofSeconds(30))).isTrue();
+    }
+  }
+
+  @Test
   void reportsConfigurationErrorsWithoutThePin() throws IOException {
     String uri = token.formatUri("bank");
     String publicKey = runCommand("keygen", "--output", uri);

@@ -8,11 +8,8 @@ import io.kestrel.client.internal.legacy.ResendIndex;
 import io.kestrel.client.internal.lookup.LookupResults;
 import io.kestrel.client.internal.lookup.TransferReads;
 import io.kestrel.client.internal.session.CallContext;
-import io.kestrel.client.internal.session.CallFailedException;
-import io.kestrel.client.internal.session.ClusterSession;
 import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.internal.session.Principal;
-import io.kestrel.client.internal.session.Router;
 import io.kestrel.client.internal.settlement.ReturnSubmitter;
 import io.kestrel.client.internal.submission.BankQueue;
 import io.kestrel.client.internal.submission.OpenCall;
@@ -362,20 +359,12 @@ public final class BankClient extends AccountReader {
   }
 
   /**
-   * Fails with the reason unless the home region takes transfers now. It uses the voters' latest
-   * reports, and sends nothing.
+   * Fails with the reason unless a transfer would be sent now: the home region takes writes, its
+   * voters accept the bank and its key, and the client's state can be saved. It records nothing.
    */
   public CompletableFuture<Void> checkWritable() {
-    return runCall(
-            callContext -> {
-              Router router = core.getRouter();
-              ClusterSession home = router.findBankSession(getBankId());
-              if (home == null || !home.isWritable()) {
-                throw new CallFailedException(ErrorCode.NO_QUORUM, router.describeProblem());
-              }
-              return CompletableFuture.completedFuture(home);
-            })
-        .thenAccept(home -> {});
+    return runCall(callContext -> core.getSubmitter().checkWritable(callContext, bank))
+        .thenAccept(isWritable -> {});
   }
 
   /**

@@ -113,7 +113,8 @@ public record GroupProposal(Hash networkId, int submitterBankId, UUID id, Group 
   /**
    * Returns this proposal with the signatures of {@code copy} too.
    *
-   * @throws IllegalArgumentException if {@code copy} has other terms
+   * @throws IllegalArgumentException if {@code copy} has other terms, or a bank's signature under
+   *     another key
    */
   public GroupProposal mergeSignatures(GroupProposal copy) {
     if (!copy.networkId.equals(networkId) || !copy.computeTermsHash().equals(computeTermsHash())) {
@@ -123,9 +124,21 @@ public record GroupProposal(Hash networkId, int submitterBankId, UUID id, Group 
     }
     Group merged = group;
     for (Group.CoSignature coSignature : copy.group.coSignatures()) {
+      group.coSignatures().forEach(known -> requireSameSignature(known, coSignature));
       merged = merged.withCoSignature(coSignature);
     }
     return new GroupProposal(networkId, submitterBankId, id, merged);
+  }
+
+  /**
+   * Only the ledger knows which of two keys is active, and a wrong choice fails the group for good.
+   */
+  private static void requireSameSignature(Group.CoSignature known, Group.CoSignature other) {
+    if (known.bankId() == other.bankId() && !known.key().equals(other.key())) {
+      throw new IllegalArgumentException(
+          "the copies have signatures of bankId=%d under two keys, %s and %s; have that bank sign each copy again with its current key"
+              .formatted(known.bankId(), known.key(), other.key()));
+    }
   }
 
   /**

@@ -355,4 +355,39 @@ class RefusalTest extends ScriptedTestBase {
         .getVoters()
         .forEach(voter -> voter.overrideCalls(call -> call.hasSubmit() ? answer : null));
   }
+
+  @Test
+  void retryOfAnExpiredRequestDoesNotMakeANewIdLookPending() {
+    BankClient bank = openActiveBank();
+    Transfer expired = createTransfer(2);
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      // They are just behind each time that a look-up names.
+      voter.overrideCalls(
+          call -> {
+            if (call.getFindTransfers().getAbsentBeforeMillis() > 1) {
+              return ServerFrame.newBuilder()
+                  .setTransferStatuses(TransferStatuses.getDefaultInstance())
+                  .build();
+            }
+            return call.hasSubmit() ? ServerFrame.getDefaultInstance() : null;
+          });
+    }
+    assertUnknown(bank.submit(expired));
+    Failure outage = Failures.create(ErrorCode.NOT_ORDERED, "scripted");
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      voter.filterOutput(
+          frame ->
+              frame.hasState()
+                  ? frame.toBuilder()
+                      .setState(frame.getState().toBuilder().setWriteRefusal(outage))
+                      .build()
+                  : frame);
+    }
+    scheduler.advance(Duration.ofSeconds(3));
+
+    CompletableFuture<Outcome> retry = bank.submit(expired);
+
+    assertRefused(bank.submit(createTransfer(3)), ErrorCode.NOT_ORDERED, Duration.ofSeconds(1));
+    assertUnknown(retry);
+  }
 }

@@ -103,6 +103,18 @@ class StateStoreTest extends ScriptedTestBase {
   }
 
   @Test
+  void isNotWritableUntilAFailedStoreWorksAgain() {
+    BankClient bank = openActiveBank(openStoredConnection(true));
+    store.isFailing = true;
+    await(bank.submit(transfer));
+
+    assertFails(bank.checkWritable(), ErrorCode.STATE_NOT_SAVED);
+
+    store.isFailing = false;
+    await(bank.checkWritable());
+  }
+
+  @Test
   void refusesWhatACustomStoreCannotRemember() {
     BankClient bank = openActiveBank(openStoredConnection(true));
     store.isFailing = true;

@@ -34,12 +34,17 @@ final class Gateway implements AutoCloseable {
 
   private final AccessToken token;
   private final @Nullable AccessToken readToken;
-  private final BankClient bank;
-  private final Signer signer;
+
   private final GatewayMetrics metrics = new GatewayMetrics();
   private final List<Route> routes = new ArrayList<>();
   private final byte[] description = readDescription();
   private final ResponseWriter responseWriter = new ResponseWriter();
+
+  /** Has its own limit, so that the read-only token cannot stop payments. */
+  private final ResponseWriter readTokenWriter =
+      new ResponseWriter(ResponseWriter.MAX_UNREAD_BYTES / 2);
+
+  private final ReadinessCheck readiness;
   private final HttpServer server;
   private final MessageService messages;
 
@@ -53,8 +58,7 @@ final class Gateway implements AutoCloseable {
       throws IOException {
     this.token = token;
     this.readToken = readToken;
-    this.bank = bank;
-    this.signer = signer;
+    readiness = new ReadinessCheck(bank, signer);
     BodyReader bodyReader = new BodyReader(bank.getTimeout());
     SubmissionRoutes submissions = new SubmissionRoutes(bank, metrics, bodyReader, responseWriter);
     ReadRoutes reads = new ReadRoutes(bank);
@@ -63,7 +67,8 @@ final class Gateway implements AutoCloseable {
     messages = new MessageService(bank, earlierPayments);
     routes.addAll(
         new MessageRoutes(messages, bodyReader, submissions, responseWriter, metrics).listRoutes());
-    routes.addAll(new SettlementRoutes(bank, bodyReader, submissions, reads).listRoutes());
+    routes.addAll(
+        new SettlementRoutes(bank, bodyReader, submissions, reads, responseWriter).listRoutes());
     // A feed's call may wait for entries, for the lock and for the replicas, and then be read
     // slowly.
     Duration responseTimeout = bank.getTimeout().plus(REQUEST_TIMEOUT).multipliedBy(2);
@@ -108,7 +113,7 @@ final class Gateway implements AutoCloseable {
       exchange.setResponseHeader("Retry-After", "1");
     }
     try (OutputStream output = exchange.startResponse(response.status(), response.body().length)) {
-      responseWriter.writeBody(response.body(), isApiCall, output);
+      selectWriter(exchange).writeBody(response.body(), isApiCall, output);
     }
   }
 
@@ -136,12 +141,12 @@ final class Gateway implements AutoCloseable {
       return new Response(HTTP_OK, Response.JSON_TYPE, description);
     }
     if (path.equals("/readyz")) {
-      boolean isReady = checkReadiness();
+      boolean isReady = readiness.checkReadiness();
       return Response.createJson(isReady ? HTTP_OK : HTTP_UNAVAILABLE, Map.of("ready", isReady));
     }
     requireAuthorization(exchange);
     if (path.equals("/metrics")) {
-      return metrics.createResponse(checkReadiness());
+      return metrics.createResponse(readiness.checkReadiness());
     }
     for (Route route : routes) {
       Matcher pathMatch = route.pathPattern().matcher(path);
@@ -155,14 +160,14 @@ final class Gateway implements AutoCloseable {
             "wrong_method",
             "method=%s, expected %s".formatted(exchange.getMethod(), route.method()));
       }
-      responseWriter.requireCapacity();
+      selectWriter(exchange).requireCapacity();
       HttpCall call = new HttpCall(exchange, route, pathMatch);
       if (!route.method().equals("GET")) {
         return route.handler().handleCall(call);
       }
       // Otherwise the response would wait for the body without being counted.
       exchange.discardBody();
-      return responseWriter.admitReadResponse(route.handler().handleCall(call));
+      return selectWriter(exchange).admitReadResponse(route.handler().handleCall(call));
     }
     throw new HttpError(
         HTTP_NOT_FOUND,
@@ -193,9 +198,10 @@ final class Gateway implements AutoCloseable {
     }
   }
 
-  private boolean checkReadiness() {
-    return signer.isAvailable()
-        && bank.checkWritable().handle((_, failure) -> failure == null).join();
+  private ResponseWriter selectWriter(HttpExchange exchange) {
+    return readToken != null && readToken.matchesHeader(exchange.findRequestHeader("Authorization"))
+        ? readTokenWriter
+        : responseWriter;
   }
 
   @Override

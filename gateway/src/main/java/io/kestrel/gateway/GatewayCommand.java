@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.client.BankClient;
 import io.kestrel.command.AddressConverter;
+import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.profile.ConnectionOptions;
 import io.kestrel.command.profile.ProfileConnection;
@@ -56,6 +57,12 @@ public final class GatewayCommand implements Callable<Integer> {
   @ArgGroup(exclusive = false)
   private @Nullable TlsOptions tlsOptions;
 
+  @Option(
+      names = "--behind-proxy",
+      description =
+          "Serve plain HTTP on an address that is not loopback, because a proxy provides TLS.")
+  private boolean isBehindProxy;
+
   @Mixin private ConnectionOptions connectionOptions;
   @Mixin private OutputOptions output;
 
@@ -63,16 +70,13 @@ public final class GatewayCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     HostPort hostPort = HostPort.parse(listenAddress);
     InetSocketAddress address = new InetSocketAddress(hostPort.host(), hostPort.port());
+    requireEncryption(address);
     try (ProfileConnection connection = connectionOptions.openConnection()) {
       BankClient bank = connection.getBank();
       Path file = requireNonNullElse(tokenFile, connection.getProfile().getDefaultTokenFile());
       try (Gateway gateway = createGateway(AccessToken.readOrCreate(file), connection)) {
         startListening(gateway, address);
-        if (tlsOptions == null && !address.getAddress().isLoopbackAddress()) {
-          output.printProgress(
-              "warning: --listen=%s is not loopback, and HTTP is unencrypted; pass --tls-certificate and --tls-key"
-                  .formatted(listenAddress));
-        }
+
         String url = (tlsOptions == null ? "http://" : "https://") + listenAddress;
         output.print(
             new Result(url, file),
@@ -81,6 +85,18 @@ public final class GatewayCommand implements Callable<Integer> {
       }
     }
     return ExitCode.OK;
+  }
+
+  /** An address that does not resolve fails later, with the exit code of a passing fault. */
+  private void requireEncryption(InetSocketAddress address) {
+    if (tlsOptions == null
+        && !isBehindProxy
+        && !address.isUnresolved()
+        && !address.getAddress().isLoopbackAddress()) {
+      throw new InputException(
+          "--listen=%s is not loopback, so the token would travel unencrypted; pass --tls-certificate and --tls-key, or --behind-proxy if a proxy provides TLS"
+              .formatted(listenAddress));
+    }
   }
 
   private Gateway createGateway(AccessToken token, ProfileConnection connection)
@@ -103,7 +119,7 @@ public final class GatewayCommand implements Callable<Integer> {
     try {
       gateway.startListening(address, tlsOptions == null ? null : tlsOptions.readSettings());
     } catch (IOException exception) {
-      throw new InputException(
+      throw new CommandFailure(
           "cannot listen on %s: %s; choose another address with --listen"
               .formatted(
                   listenAddress,

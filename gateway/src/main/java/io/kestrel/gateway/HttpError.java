@@ -18,15 +18,28 @@ import java.util.concurrent.CompletionException;
 final class HttpError extends RuntimeException {
   static final int HTTP_TOO_MANY_REQUESTS = 429;
 
+  /** A detail may quote a value of any length, and an unread response stays in memory. */
+  private static final int MAX_DETAIL_LENGTH = 3_000;
+
   record Body(String code, String detail) {}
 
   private final int status;
   private final String code;
 
   HttpError(int status, String code, String detail) {
-    super(detail, null, false, false);
+    super(abbreviateDetail(detail), null, false, false);
     this.status = status;
     this.code = code;
+  }
+
+  private static String abbreviateDetail(String detail) {
+    int length = detail.codePointCount(0, detail.length());
+    if (length <= MAX_DETAIL_LENGTH) {
+      return detail;
+    }
+    return detail.substring(0, detail.offsetByCodePoints(0, MAX_DETAIL_LENGTH / 2))
+        + "..."
+        + detail.substring(detail.offsetByCodePoints(detail.length(), -MAX_DETAIL_LENGTH / 2));
   }
 
   static HttpError createMalformed(String detail) {

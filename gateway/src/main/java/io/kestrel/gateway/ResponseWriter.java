@@ -15,13 +15,21 @@ final class ResponseWriter {
   private static final int MAX_UNCOUNTED_BYTES = 4 << 10;
 
   private final AtomicLong unreadBytes = new AtomicLong();
+  private final int maxUnreadBytes;
+
+  ResponseWriter() {
+    this(MAX_UNREAD_BYTES);
+  }
+
+  ResponseWriter(int maxUnreadBytes) {
+    this.maxUnreadBytes = maxUnreadBytes;
+  }
 
   /** Refuses a new call while the limit is reached. A submitted transfer always gets its answer. */
   void requireCapacity() {
-    if (unreadBytes.get() >= MAX_UNREAD_BYTES) {
+    if (unreadBytes.get() >= maxUnreadBytes) {
       throw HttpError.createOverloaded(
-          "the gateway is at its limit of %d bytes of unread responses"
-              .formatted(MAX_UNREAD_BYTES));
+          "the gateway is at its limit of %d bytes of unread responses".formatted(maxUnreadBytes));
     }
   }
 

@@ -31,7 +31,11 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The calls for reservations, groups and returns. Thread-safe. */
 record SettlementRoutes(
-    BankClient bank, BodyReader bodyReader, SubmissionRoutes submissions, ReadRoutes reads) {
+    BankClient bank,
+    BodyReader bodyReader,
+    SubmissionRoutes submissions,
+    ReadRoutes reads,
+    ResponseWriter responseWriter) {
   /** The largest group retains about the memory of this many open transfers. */
   private static final int GROUP_TRANSFER_COUNT = 128;
 
@@ -53,26 +57,43 @@ record SettlementRoutes(
         createPostRoute(
             "/v1/entries/{position}/return", this::returnTransfer, HttpCall.RECOVERY_COUNT),
         reads.createRoute("/v1/entries/{position}/returns", this::readReturns),
-        createPostRoute("/v1/groups/create", this::createGroup),
-        createPostRoute("/v1/groups/sign", this::signGroup),
-        createPostRoute("/v1/groups/submit", this::submitGroup),
-        createPostRoute("/v1/groups/status", this::readGroup));
+        createGroupRoute("/v1/groups/create", this::parseGroup, this::createFileResponse),
+        createGroupRoute("/v1/groups/sign", GroupProposal::fromBytes, this::signGroup),
+        createGroupRoute("/v1/groups/submit", GroupProposal::fromBytes, this::submitGroup),
+        createGroupRoute("/v1/groups/status", GroupProposal::fromBytes, this::readGroup));
   }
 
   private Route createPostRoute(String template, Route.Handler handler, String... queryNames) {
 
-    int transferCount = template.startsWith("/v1/groups/") ? GROUP_TRANSFER_COUNT : 1;
     return Route.create(
         "POST",
         template,
         call -> {
-          try (var _ = submissions.reserveTransfers(transferCount)) {
+          try (var _ = submissions.reserveTransfers(1)) {
             return handler.handleCall(call);
           } catch (IllegalArgumentException exception) {
             throw HttpError.createMalformed(String.valueOf(exception.getMessage()));
           }
         },
         queryNames);
+  }
+
+  /**
+   * A group counts as open only once its body has arrived, so slow callers cannot use up the limit.
+   */
+  private Route createGroupRoute(
+      String template,
+      Function<byte[], GroupProposal> parser,
+      Function<GroupProposal, Response> handler) {
+    return createPostRoute(
+        template,
+        call -> {
+          GroupProposal proposal = bodyReader.parseBody(call, parser);
+          responseWriter.requireCapacity();
+          try (var _ = submissions.reserveTransfers(GROUP_TRANSFER_COUNT - 1)) {
+            return handler.apply(proposal);
+          }
+        });
   }
 
   private Response createReservation(HttpCall call) throws IOException, InterruptedException {
@@ -161,8 +182,8 @@ record SettlementRoutes(
         });
   }
 
-  private Response createGroup(HttpCall call) throws IOException, InterruptedException {
-    return ReadRoutes.createFileResponse(bodyReader.parseBody(call, this::parseGroup).toBytes());
+  private Response createFileResponse(GroupProposal proposal) {
+    return responseWriter.admitReadResponse(ReadRoutes.createFileResponse(proposal.toBytes()));
   }
 
   private GroupProposal parseGroup(byte[] body) {
@@ -174,22 +195,20 @@ record SettlementRoutes(
         getDeadline(object));
   }
 
-  private Response signGroup(HttpCall call) throws IOException, InterruptedException {
-    GroupProposal proposal = bodyReader.parseBody(call, GroupProposal::fromBytes);
-    return ReadRoutes.createFileResponse(awaitAnswer(bank.signGroup(proposal)).toBytes());
+  private Response signGroup(GroupProposal proposal) {
+    return createFileResponse(awaitAnswer(bank.signGroup(proposal)));
   }
 
-  private Response submitGroup(HttpCall call) throws IOException, InterruptedException {
-    GroupProposal proposal = bodyReader.parseBody(call, GroupProposal::fromBytes);
+  private Response submitGroup(GroupProposal proposal) {
     return submissions.awaitOutcome(
         proposal.id(), bank.submitGroup(proposal), ResultCode.GROUP_SETTLED);
   }
 
-  private Response readGroup(HttpCall call) throws IOException, InterruptedException {
-    GroupProposal proposal = bodyReader.parseBody(call, GroupProposal::fromBytes);
+  private Response readGroup(GroupProposal proposal) {
     proposal.verifySignatures(new SigningContext(Ed25519.INSTANCE, proposal.networkId()));
-    return Response.createJson(
-        HTTP_OK, GroupStatusView.create(proposal, awaitAnswer(bank.getGroupStatus(proposal))));
+    return responseWriter.admitReadResponse(
+        Response.createJson(
+            HTTP_OK, GroupStatusView.create(proposal, awaitAnswer(bank.getGroupStatus(proposal)))));
   }
 
   private static Instant getDeadline(JsonNode object) {

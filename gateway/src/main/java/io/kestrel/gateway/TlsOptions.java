@@ -2,9 +2,14 @@ package io.kestrel.gateway;
 
 import io.kestrel.support.InputException;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.File;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.Signature;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +44,7 @@ final class TlsOptions {
     try {
       SslContextBuilder builder =
           SslContextBuilder.forServer(certificateFile, keyFile).sslProvider(SslProvider.JDK);
+      requireMatchingKey();
       if (clientAuthorityFile != null) {
         builder.trustManager(clientAuthorityFile);
       }
@@ -48,6 +54,40 @@ final class TlsOptions {
           "%s; expected PEM files, with a key that starts with 'BEGIN PRIVATE KEY'"
               .formatted(exception.getMessage()),
           exception);
+    }
+  }
+
+  /** With another key the server would start, and fail every handshake. */
+  private void requireMatchingKey() {
+    boolean isMatch;
+    try {
+      isMatch = PemFiles.isKeyOfCertificate(keyFile, certificateFile);
+    } catch (IOException | GeneralSecurityException exception) {
+      isMatch = false;
+    }
+    if (!isMatch) {
+      throw new InputException(
+          "--tls-key=%s is not the key of the first certificate in --tls-certificate=%s"
+              .formatted(keyFile, certificateFile));
+    }
+  }
+
+  /** Netty gives its parsers only to subclasses. */
+  private abstract static class PemFiles extends SslContext {
+    static boolean isKeyOfCertificate(File keyFile, File certificateFile)
+        throws IOException, GeneralSecurityException {
+      PrivateKey key = toPrivateKey(keyFile, null);
+      Signature signature =
+          Signature.getInstance(
+              switch (key.getAlgorithm()) {
+                case "EC", "ECDSA" -> "SHA256withECDSA";
+                case "RSA", "DSA" -> "SHA256with" + key.getAlgorithm();
+                default -> key.getAlgorithm();
+              });
+      signature.initSign(key);
+      byte[] signatureBytes = signature.sign();
+      signature.initVerify(toX509Certificates(certificateFile)[0].getPublicKey());
+      return signature.verify(signatureBytes);
     }
   }
 }

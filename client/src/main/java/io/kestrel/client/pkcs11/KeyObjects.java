@@ -92,7 +92,7 @@ final class KeyObjects {
       throws PKCS11Exception {
     long[] handles = session.findObjectsSingle(template, 2);
     if (handles.length != 1) {
-      throw createConfigurationError(
+      throw HsmException.createMatchError(
           uri,
           "%s Ed25519 %s key matches, expected 1; check object= and id="
               .formatted(handles.length == 0 ? "no" : "more than 1", keyClass));

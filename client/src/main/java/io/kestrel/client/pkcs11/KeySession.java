@@ -20,6 +20,7 @@ final class KeySession {
   private final PinSource pinSource;
   private final TokenLibrary library;
   private @Nullable Handles handles;
+  private boolean hasOpenedKey;
 
   KeySession(Pkcs11Uri uri, PinSource pinSource) {
     this.uri = uri;
@@ -70,7 +71,10 @@ final class KeySession {
     try {
       return callOnce(call);
     } catch (PKCS11Exception | HsmException exception) {
-      if (exception instanceof HsmException failure && failure.isConfigurationError()) {
+      // A URI that has matched is right, but the library lists new objects only after a reset.
+      if (exception instanceof HsmException failure
+          && failure.isConfigurationError()
+          && !(hasOpenedKey && failure.isMatchError())) {
         throw failure;
       }
     }
@@ -93,6 +97,7 @@ final class KeySession {
   private Handles ensureHandles() throws PKCS11Exception {
     if (handles == null || handles.generation() != library.getGeneration()) {
       handles = openHandles();
+      hasOpenedKey = true;
     }
     return handles;
   }

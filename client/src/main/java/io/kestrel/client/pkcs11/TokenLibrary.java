@@ -131,7 +131,7 @@ final class TokenLibrary {
     }
     if (matches.size() > 1) {
       // Trying the PIN on each would count as a failed login on the others.
-      throw createConfigurationError(
+      throw HsmException.createMatchError(
           uri, "%d tokens match, expected 1; add token= or serial=".formatted(matches.size()));
     }
     return matches.get(0);

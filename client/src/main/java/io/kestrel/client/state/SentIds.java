@@ -50,6 +50,7 @@ public final class SentIds {
   // The keys of bank IDs that cannot exist.
   private static final long UNSAVED_SIZE_KEY = computeKey(-1, new UUID(0, 0));
   private static final long NETWORK_EPOCH_KEY = computeKey(-2, new UUID(0, 0));
+  private static final long PROBE_KEY = computeKey(-4, new UUID(0, 0));
   private static final long REFUSAL_SEQUENCE_KEY = computeKey(-3, new UUID(0, 0));
 
   private final IdMap sentIds;
@@ -278,6 +279,11 @@ public final class SentIds {
   /** Returns a count that grows whenever a refusal may have moved to an unreadable file unseen. */
   public int getReadGapCount() {
     return sentIds.getReadGapCount();
+  }
+
+  /** Writes a record without a meaning, to test the store. */
+  public CompletableFuture<Void> recordProbe() {
+    return putValue(PROBE_KEY, 1);
   }
 
   /** Keeps a verified size that the state's own store did not accept. */

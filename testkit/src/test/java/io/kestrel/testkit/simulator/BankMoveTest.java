@@ -111,6 +111,30 @@ class BankMoveTest {
   }
 
   @Test
+  void refusesANewClientTemporarilyUntilTheNewHomeHasExecutedTheMove() {
+    isolateReplicas(2);
+    moveBank(2);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertTemporaryRefusal(openBank(2).submit(banks.createTransfer(BANK)));
+  }
+
+  @Test
+  void followsAMoveDuringWhichTheSignerFailed() {
+    FailingSigner signer = new FailingSigner(simulation, BANK);
+    BankClient bank = simulation.openConnection("client", FIRST_HOME).openBank(BANK, 0, signer);
+    simulation.await("a read", bank.getLedgerHead(), TIMEOUT);
+    signer.isFailing = true;
+    moveBank(2);
+    simulation.runFor(Duration.ofSeconds(3));
+    signer.isFailing = false;
+    Transfer transfer = banks.createTransfer(BANK);
+    banks.recordSigned(transfer);
+
+    assertSavedAt(2, bank.submit(transfer));
+  }
+
+  @Test
   void followsAMoveBackFromAHomeThatHasExecutedNeitherMove() {
     awaitReceipt(banks.submitNew(BANK), TIMEOUT);
     isolateReplicas(2);

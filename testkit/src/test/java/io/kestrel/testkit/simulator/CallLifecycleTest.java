@@ -4,11 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
-import io.kestrel.client.Signer;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
-import io.kestrel.protocol.crypto.PublicKey;
-import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.transfer.Group;
 import io.kestrel.protocol.transfer.Transfer;
 import java.lang.reflect.Method;
@@ -57,7 +54,7 @@ class CallLifecycleTest {
       Instant.ofEpochMilli(SimulatedProcess.START_MILLIS).plusSeconds(120);
   private final TransferReceipt reservation;
   private final long originalPosition;
-  private boolean isSignerFailing;
+  private final FailingSigner signer = new FailingSigner(simulation, BANK_ID);
   private int connectionCount;
 
   CallLifecycleTest() {
@@ -149,11 +146,11 @@ class CallLifecycleTest {
   void succeedsAfterAFailureOfTheSigner(Operation operation) {
     BankClient bank = openBank();
     await(bank.getLedgerHead());
-    isSignerFailing = true;
+    signer.isFailing = true;
 
     assertUnsent(operation, startOperation(operation, bank.withTimeout(CALL_TIMEOUT), ID));
 
-    isSignerFailing = false;
+    signer.isFailing = false;
     assertNeverRecorded(List.of(ID));
     assertSaved(startOperation(operation, bank, ID));
   }
@@ -180,23 +177,6 @@ class CallLifecycleTest {
   }
 
   private BankClient openBank() {
-    Signer key =
-        Signer.create(FastSignatureScheme.INSTANCE, simulation.getKeys().getBankKey(BANK_ID));
-    Signer signer =
-        new Signer() {
-          @Override
-          public PublicKey getPublicKey() {
-            return key.getPublicKey();
-          }
-
-          @Override
-          public Signature sign(byte[] message) {
-            if (isSignerFailing) {
-              throw new IllegalStateException("injected by the test");
-            }
-            return key.sign(message);
-          }
-        };
     return simulation
         .openConnection("client-" + ++connectionCount, HOME_ID)
         .openBank(BANK_ID, 0, signer);

@@ -139,6 +139,18 @@ class ClientSimulationTest {
   }
 
   @Test
+  void isNotWritableWhileTheBankIsSuspended() {
+    assertThat(await(banks.submitNew(0))).isInstanceOf(Outcome.Saved.class);
+    execute(new RegistryOperation.SuspendBank(0));
+
+    assertThatThrownBy(() -> await(banks.getClient(0).checkWritable().thenApply(_ -> true)))
+        .hasMessageContaining("BANK_SUSPENDED");
+
+    execute(new RegistryOperation.ResumeBank(0));
+    await(banks.getClient(0).checkWritable().thenApply(_ -> true));
+  }
+
+  @Test
   void namesTheHomeOfBankThatConnectsToAnotherRegion() {
     BankClient bank =
         simulation.openConnection("visitor", SINGAPORE).openBank(0, 0, createSigner(0));

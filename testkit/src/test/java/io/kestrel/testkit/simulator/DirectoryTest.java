@@ -2,7 +2,9 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.BankClient;
 import io.kestrel.client.Directory;
+import io.kestrel.client.Verified;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.ledger.LedgerSnapshot;
 import io.kestrel.protocol.codec.ByteReader;
@@ -13,7 +15,9 @@ import io.kestrel.protocol.directory.DirectoryEntry;
 import io.kestrel.protocol.entry.ResultCode;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DirectoryTest {
@@ -73,6 +77,28 @@ class DirectoryTest {
     assertThat(readDirectory().listEntries())
         .hasSize(6)
         .containsExactlyElementsOf(restored.listDirectoryEntries(0));
+
+    // A later read divides the directory by the known one.
+    setEntry(0, List.of());
+    setEntry(3, List.of(BRANCH), 3L);
+    simulation.runUntilVotersAreCurrent(TIMEOUT);
+    assertThat(readDirectory().listEntries())
+        .containsExactlyElementsOf(simulation.getNewestLedger().listDirectoryEntries(0));
+  }
+
+  @Test
+  void concurrentReadsShareOneDownload() {
+    setEntry(0, List.of(HEAD_OFFICE), 0L);
+    BankClient bank = simulation.getBanks().getClient(4);
+
+    List<CompletableFuture<Verified<Directory>>> reads =
+        Stream.generate(bank::getDirectory).limit(20).toList();
+
+    List<Directory> directories =
+        reads.stream().map(read -> simulation.await("a read", read, TIMEOUT).value()).toList();
+    assertThat(directories)
+        .allSatisfy(directory -> assertThat(directory).isSameAs(directories.getFirst()));
+    assertThat(directories.getFirst().findEntry(HEAD_OFFICE)).isPresent();
   }
 
   private ResultCode setEntry(int bankId, List<AgentId> agents, Long... accounts) {

@@ -11,9 +11,11 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.ReservationStatus;
 import io.kestrel.client.ReturnStatus;
+import io.kestrel.client.Signer;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.transfer.Action;
@@ -266,6 +268,20 @@ class SettlementTest {
     simulation.runFor(Duration.ofSeconds(25));
 
     assertThat(readGroup(PAYEE, group).state()).isEqualTo(GroupStatus.State.EXPIRED);
+  }
+
+  @Test
+  void refusesToMergeSignaturesOfOneBankUnderTwoKeys() {
+    GroupProposal signed = createSignedGroup(List.of(createLeg(PAYEE, PAYER, 5)));
+    SigningContext signing = new SigningContext(FastSignatureScheme.INSTANCE, signed.networkId());
+    Signer otherKey =
+        Signer.create(FastSignatureScheme.INSTANCE, simulation.getKeys().getBankKey(THIRD));
+    GroupProposal signedAgain = signed.addSignature(signing, PAYEE, otherKey);
+
+    assertThatThrownBy(() -> signedAgain.mergeSignatures(signed))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("bankId=" + PAYEE);
+    assertThat(signed.mergeSignatures(signed).toBytes()).isEqualTo(signed.toBytes());
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,15 +28,21 @@ final class BankHomes {
   /** A moved bank's cluster, or a predecessor of it, in one home generation. */
   record Home(int clusterId, int generation) {}
 
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final SessionEnvironment environment;
   private final TrustedState trustedState;
   private final Runnable changeListener;
   private final Map<Integer, Home> homesByBankId = new HashMap<>();
   private final Map<Integer, Long> checkedMoveCountsByBankId = new HashMap<>();
+
+  /** Those whose poll runs, or waits for its retry. */
   private final Set<Principal> pollingPrincipals = new HashSet<>();
 
-  /** The move count at which the voters last rejected each key. */
+  /** The move count at which the poll of each key last failed. */
   private final Map<Principal, Long> rejectedMoveCounts = new HashMap<>();
+
+  private final Set<Principal> revokedPrincipals = new HashSet<>();
 
   /** The highest count that a correct voter of a readable session reported at the last tick. */
   private long moveCount;
@@ -92,7 +99,9 @@ final class BankHomes {
       return;
     }
     for (Principal principal : List.copyOf(environment.principals())) {
-      if (needsPoll(principal) && pollingPrincipals.add(principal)) {
+      if (principal.findBankId().stream().anyMatch(this::isUnchecked)
+          && !revokedPrincipals.contains(principal)
+          && pollingPrincipals.add(principal)) {
         pollHome(source, principal);
       }
     }
@@ -150,13 +159,23 @@ final class BankHomes {
             counter)
         .whenComplete(
             (isDecided, failure) -> {
-              pollingPrincipals.remove(principal);
-              if (failure != null) {
-                rejectedMoveCounts.put(principal, minMoveCount);
+              if (failure == null) {
+                pollingPrincipals.remove(principal);
+              } else {
+                handleFailure(principal, minMoveCount, Failures.fromThrowable(failure));
               }
               if (failure != null || isDecided) {
                 changeListener.run();
               }
             });
+  }
+
+  /** Only a revocation is final: a signer recovers, and an unknown key may be registered. */
+  private void handleFailure(Principal principal, long failedMoveCount, Failure failure) {
+    rejectedMoveCounts.put(principal, failedMoveCount);
+    if (failure.getCode() == ErrorCode.KEY_REVOKED) {
+      revokedPrincipals.add(principal);
+    }
+    environment.scheduler().schedule(RETRY_DELAY_NANOS, () -> pollingPrincipals.remove(principal));
   }
 }

@@ -21,8 +21,11 @@ import io.kestrel.protocol.transfer.TransferKind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -40,6 +43,14 @@ public final class BankQueue {
 
   /** Under lasting overload a longer queue saves no more transfers, and delays the recovery. */
   private static final long MAX_OVERLOAD_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The rejections that a later entry can end. */
+  private static final Set<ErrorCode> REVERSIBLE_CODES =
+      EnumSet.of(
+          ErrorCode.WRONG_REGION,
+          ErrorCode.UNKNOWN_BANK,
+          ErrorCode.UNKNOWN_KEY,
+          ErrorCode.NOT_MIGRATED);
 
   private final int bankId;
   private final Deque<Submission> submissions = new ArrayDeque<>();
@@ -349,10 +360,33 @@ public final class BankQueue {
                 }
                 onAdmitted.run();
               } else {
-                onRejected.accept(Failures.fromThrowable(failure));
+                onRejected.accept(convertStaleRejection(session, Failures.fromThrowable(failure)));
               }
             });
     return false;
+  }
+
+  /** Completes once the voters accept the bank's key for writes, or fails with their reason. */
+  CompletableFuture<Acknowledgement> confirmAdmission(
+      Scheduler scheduler, Router router, CallContext callContext) {
+    return FailoverCall.start(
+        scheduler,
+        callContext,
+        () -> router.findSettledBankSession(bankId),
+        FailoverCall.READ_TIMEOUT_NANOS,
+        new AdmissionCheck(/* needsMigration= */ false));
+  }
+
+  /** A cluster that does not commit may lack the command that would admit the bank. */
+  private static Failure convertStaleRejection(ClusterSession session, Failure failure) {
+    return REVERSIBLE_CODES.contains(failure.getCode())
+            && session.isConfirmed()
+            && session.lacksLiveQuorum()
+        ? Failures.create(
+            ErrorCode.BEHIND,
+            "clusterId=%d does not commit, so its ledger may be stale; retry later. In that ledger: %s"
+                .formatted(session.getClusterId(), failure.getMessage()))
+        : failure;
   }
 
   /** Its result has the voter's hints on the bank's migration. */

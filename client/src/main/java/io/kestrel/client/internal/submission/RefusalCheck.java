@@ -218,9 +218,12 @@ public final class RefusalCheck {
       lookupsByBank.remove(bank);
       return;
     }
+    // A voter that has not reached an expiry signs no absence, so new IDs would look pending.
+    boolean isExpired = hasExpiredRequest(session, getLookups(bank).iterator().next());
     List<Refusal> batch =
         getLookups(bank).stream()
             .limit(AbsenceStatement.MAX_ID_COUNT / Transfer.MAX_KEY_COUNT)
+            .filter(refusal -> hasExpiredRequest(session, refusal) == isExpired)
             .toList();
     absenceBasis
         .readCoverage(
@@ -236,6 +239,11 @@ public final class RefusalCheck {
                   retryDelayNanos + INTERVAL_PER_BANK_NANOS * (lookupsByBank.size() - 1),
                   () -> startLookup(bank));
             });
+  }
+
+  private boolean hasExpiredRequest(ClusterSession session, Refusal refusal) {
+    long expiryMillis = sentIds.findOpenExpiryMillis(refusal.submission());
+    return expiryMillis > 0 && expiryMillis < session.getChainTimeMillis();
   }
 
   /**

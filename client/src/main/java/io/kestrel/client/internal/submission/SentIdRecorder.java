@@ -1,5 +1,6 @@
 package io.kestrel.client.internal.submission;
 
+import io.kestrel.client.internal.session.CallFailedException;
 import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.state.ClientState;
 import io.kestrel.client.state.ClusterRecord;
@@ -69,6 +70,7 @@ public final class SentIdRecorder {
   private volatile @Nullable CachedBaseline cachedBaseline;
   private volatile boolean isClosed;
   private int unsyncedCount;
+  private boolean hasLastWriteFailed;
 
   public SentIdRecorder(
       SentIds sentIds,
@@ -161,7 +163,24 @@ public final class SentIdRecorder {
     unsyncedCount += submissions.size();
     return writeSending(
             submissions.get(0).getBankId(), listIds(submissions), expiryMillis, clusterId)
-        .whenComplete((ignored, failure) -> unsyncedCount -= submissions.size());
+        .whenComplete(
+            (ignored, failure) -> {
+              unsyncedCount -= submissions.size();
+              hasLastWriteFailed = failure != null;
+            });
+  }
+
+  /** Fails with {@code STATE_NOT_SAVED} while the store fails as it did for the last request. */
+  CompletableFuture<Void> checkStore() {
+    if (!hasLastWriteFailed) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return (areIdsInState ? trustedState.save() : awaitSync(sentIds.recordProbe()))
+        .exceptionally(
+            failure -> {
+              throw new CallFailedException(Failures.createStateNotSaved(failure));
+            })
+        .thenRun(() -> hasLastWriteFailed = false);
   }
 
   private CompletableFuture<Void> writeSending(

@@ -3,6 +3,8 @@ package io.kestrel.client.internal.submission;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.internal.legacy.ResendCheck;
+import io.kestrel.client.internal.session.CallContext;
+import io.kestrel.client.internal.session.CallFailedException;
 import io.kestrel.client.internal.session.ClusterSession;
 import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.internal.session.ReplicaLink;
@@ -393,6 +395,17 @@ public final class Submitter {
 
   private void scheduleRefusal(Submission submission, Failure cause) {
     sentIds.scheduleRefusal(() -> refusals.refuseSubmission(submission, cause));
+  }
+
+  /** Fails with the reason unless a transfer of {@code bank} would be sent now. */
+  public CompletableFuture<Boolean> checkWritable(CallContext callContext, BankQueue bank) {
+    ClusterSession home = router.findBankSession(bank.getBankId());
+    if (home == null || !home.isWritable()) {
+      throw new CallFailedException(ErrorCode.NO_QUORUM, router.describeProblem());
+    }
+    return bank.confirmAdmission(scheduler, router, callContext)
+        .thenCompose(acknowledgement -> sentIds.checkStore())
+        .thenApply(ignored -> true);
   }
 
   public void flushBlockedBanks() {

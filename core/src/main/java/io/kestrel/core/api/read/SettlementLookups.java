@@ -153,23 +153,35 @@ public record SettlementLookups(
             } else {
               steps.runOnWorker(
                   call,
-                  () -> readMatchingGroup(position, terms),
-                  group -> {
-                    group.ifPresent(found -> requireParty(found, terms.submitterBankId()));
-                    long groupAnswer = isInPrefix(position) ? position : Entry.NO_POSITION;
-                    reply(group.isPresent() ? groupAnswer : absentAnswer);
+                  () -> readMatchingEntry(position, terms),
+                  entry -> {
+                    entry.ifPresent(
+                        found ->
+                            requireParty(
+                                (Group) found.transfer().action(), terms.submitterBankId()));
+                    if (entry.isPresent() && isInPrefix(position)) {
+                      reply(position);
+                    } else {
+                      // A failure beyond the prefix leaves an expired group expired.
+                      boolean isSettled =
+                          entry
+                              .filter(found -> found.result() == ResultCode.GROUP_SETTLED)
+                              .isPresent();
+                      reply(isSettled ? Entry.NO_POSITION : absentAnswer);
+                    }
                   });
             }
           });
     }
 
-    private Optional<Group> readMatchingGroup(long position, SettlementQuery.GroupEntry terms) {
+    private Optional<TransferEntry> readMatchingEntry(
+        long position, SettlementQuery.GroupEntry terms) {
       return Entry.fromBytes(ProofPage.readEntry(store, position)) instanceof TransferEntry entry
               && entry.transfer().action() instanceof Group group
               && group
                   .createSignedMessage(terms.submitterBankId(), terms.id())
                   .equals(terms.termsHash())
-          ? Optional.of(group)
+          ? Optional.of(entry)
           : Optional.empty();
     }
 

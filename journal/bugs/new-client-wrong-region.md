@@ -1,0 +1,15 @@
+# A moved bank's lagging home refused a new client for good
+
+**Found by** an independent, model-run test of the SDK.
+
+**Symptom.** `WRONG_REGION` told the bank to connect to its former home.
+
+**Cause.** The admission check took the rejection of voters that said themselves that they do not commit. See [the earlier fix](lagging-home-refuses-permanently.md).
+
+**Fix.** While f + 1 voters lack a live quorum, `WRONG_REGION`, `UNKNOWN_BANK`, `UNKNOWN_KEY` and `NOT_MIGRATED` from that check become `BEHIND`.
+
+**What remains.** Voters notice that they are cut off only after about 2 s. A key that no voter knows fails the session before this check.
+
+**Cost.** A real mistake of that kind is named in the detail only, until the outage ends.
+
+**Test.** `BankMoveTest.refusesANewClientTemporarilyUntilTheNewHomeHasExecutedTheMove`.
