@@ -687,7 +687,9 @@ public final class Ledger {
   private void correctLimitDays(long firstPosition, EntryOrigin origin) {
     if (getRules().correctsLimitDays()) {
       registry.correctLimitDays(
-          firstPosition, Math.max(origin.timestampMillis(), lastCommandNetworkTimeMillis));
+          getRules(),
+          firstPosition,
+          Math.max(origin.timestampMillis(), lastCommandNetworkTimeMillis));
     }
   }
 

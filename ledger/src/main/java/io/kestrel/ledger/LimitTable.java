@@ -4,7 +4,9 @@ import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.CurrencyCodes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 
@@ -13,12 +15,12 @@ import java.util.function.IntPredicate;
  */
 final class LimitTable {
   static final int COLUMN_COUNT = 5;
+  static final long NO_DAY = -1;
 
   private static final int MAX_TRANSFER_AMOUNT = 1;
   private static final int MAX_DAILY_AMOUNT = 2;
   private static final int DAY = 3;
   private static final int PAID_AMOUNT = 4;
-  private static final long NO_DAY = -1;
   private static final long MILLIS_PER_DAY = TimeUnit.DAYS.toMillis(1);
 
   final RowTable rows;
@@ -96,21 +98,34 @@ final class LimitTable {
 
   /**
    * Moves a total that fast clocks have dated after the day of {@code timestampMillis} to that day.
+   *
+   * @return the total's previous day, or {@link #NO_DAY} if it has not changed
    */
-  void correctDay(int row, long timestampMillis) {
+  long correctDay(int row, long timestampMillis) {
     long day = timestampMillis / MILLIS_PER_DAY;
-    if (rows.getValue(row, DAY) > day) {
-      rows.setValue(row, DAY, day);
+    long previousDay = rows.getValue(row, DAY);
+    if (previousDay <= day) {
+      return NO_DAY;
     }
+    rows.setValue(row, DAY, day);
+    return previousDay;
   }
 
-  /** Applies {@link #correctDay} to each total of the selected banks. */
-  void correctDays(IntPredicate bankIdFilter, long timestampMillis) {
+  /**
+   * Applies {@link #correctDay} to each total of the selected banks, and returns the previous days
+   * of the changed ones by row.
+   */
+  Map<Integer, Long> correctDays(IntPredicate bankIdFilter, long timestampMillis) {
+    Map<Integer, Long> previousDaysByRow = new HashMap<>();
     for (int row = 0; row < rows.getRowCount(); row++) {
       if (bankIdFilter.test((int) (rows.getValue(row, RowTable.KEY) >>> Integer.SIZE))) {
-        correctDay(row, timestampMillis);
+        long previousDay = correctDay(row, timestampMillis);
+        if (previousDay != NO_DAY) {
+          previousDaysByRow.put(row, previousDay);
+        }
       }
     }
+    return previousDaysByRow;
   }
 
   /** Saturates, because a bank without a daily limit may pay any total. */

@@ -3,8 +3,10 @@ package io.kestrel.ledger;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.transfer.CurrencyCodes;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -95,10 +97,26 @@ final class Registry {
    * Corrects the days of the daily totals of each bank that has moved at or after {@code
    * firstPosition}.
    */
-  void correctLimitDays(long firstPosition, long timestampMillis) {
-    limits.correctDays(
-        bankId -> banks.getBank(banks.rows.findRow(bankId)).movedPosition() >= firstPosition,
-        timestampMillis);
+  void correctLimitDays(Rules rules, long firstPosition, long timestampMillis) {
+    correctReservationDays(
+        rules,
+        limits.correctDays(
+            bankId -> banks.getBank(banks.rows.findRow(bankId)).movedPosition() >= firstPosition,
+            timestampMillis));
+  }
+
+  /** Does the same for the total in {@code limitRow}. */
+  void correctLimitDay(Rules rules, int limitRow, long timestampMillis) {
+    long previousDay = limits.correctDay(limitRow, timestampMillis);
+    if (previousDay != LimitTable.NO_DAY) {
+      correctReservationDays(rules, Map.of(limitRow, previousDay));
+    }
+  }
+
+  private void correctReservationDays(Rules rules, Map<Integer, Long> previousDaysByRow) {
+    if (rules.correctsReservationDays()) {
+      reservations.correctLimitDays(limits, previousDaysByRow);
+    }
   }
 
   Image capture() {

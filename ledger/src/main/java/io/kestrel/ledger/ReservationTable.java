@@ -2,6 +2,7 @@ package io.kestrel.ledger;
 
 import io.kestrel.protocol.transfer.CurrencyCodes;
 import io.kestrel.protocol.transfer.Transfer;
+import java.util.Map;
 import java.util.UUID;
 
 /**
@@ -103,6 +104,25 @@ final class ReservationTable {
 
   long getLimitDay(int row) {
     return rows.getValue(row, LIMIT_DAY);
+  }
+
+  /**
+   * Follows a correction of totals' days. A reservation stays in a total that counted it. The
+   * others are of totals that were reset, whose days can now recur, so they match no day any more.
+   *
+   * @param previousDaysByRow by the row of {@code limits}
+   */
+  void correctLimitDays(LimitTable limits, Map<Integer, Long> previousDaysByRow) {
+    for (int row = 0; row < rows.getRowCount() && !previousDaysByRow.isEmpty(); row++) {
+      int bankId = banks.getBankId(accounts.getBankRow(getPayerRow(row)));
+      int currencyCode = accounts.getCurrencyCode(getPayerRow(row));
+      Long previousDay = previousDaysByRow.get(limits.findRow(bankId, currencyCode));
+      if (previousDay != null) {
+        boolean isCounted = getLimitDay(row) == previousDay;
+        rows.setValue(
+            row, LIMIT_DAY, isCounted ? limits.getDay(bankId, currencyCode) : LimitTable.NO_DAY);
+      }
+    }
   }
 
   private void changeBankCount(int row, int change) {

@@ -15,11 +15,13 @@ import java.util.concurrent.TimeUnit;
  * tables, or {@link RowTable#NO_ROW} if they do not exist.
  */
 final class TransferRules {
+  private final Registry registry;
   private final BankTable banks;
   private final AccountTable accounts;
   private final LimitTable limits;
 
   TransferRules(Registry registry) {
+    this.registry = registry;
     this.banks = registry.banks;
     this.accounts = registry.accounts;
     this.limits = registry.limits;
@@ -94,7 +96,10 @@ final class TransferRules {
     if (limitRow != RowTable.NO_ROW) {
       if (request.rules().correctsLimitDays()) {
         // A foreign group can have dated the total by the network time, just past midnight.
-        limits.correctDay(limitRow, request.origin().timestampMillis() + TimeUnit.DAYS.toMillis(1));
+        registry.correctLimitDay(
+            request.rules(),
+            limitRow,
+            request.origin().timestampMillis() + TimeUnit.DAYS.toMillis(1));
       }
       ResultCode result =
           limits.checkPayment(limitRow, amount, 0, request.origin().timestampMillis());

@@ -95,6 +95,11 @@ public record Rules(int version) {
     return version >= V5;
   }
 
+  /** Returns whether open reservations follow a correction of their daily total's day. */
+  public boolean correctsReservationDays() {
+    return version >= V5;
+  }
+
   /** Returns whether a batch can limit the size to which its commands take the state. */
   public boolean limitsStateSize() {
     return version >= V5;
