@@ -34,7 +34,7 @@ export function resolveItemWithHistory<Entry extends TransferEntry>(
       : undefined;
 
   if (entriesByKey.has(item.id)) {
-    const resolution = resolveItem(item, entriesByKey, absentKeys);
+    const resolution = resolveItem(item, entriesByKey, absentKeys, true);
     const payment = [nameEntry, txIdPayment].find((entry) => entry && hasTakenEffect(entry));
     // A failure or a cancellation must not hide money that moved under a former key.
     return payment && resolution.status === "saved" && !hasTakenEffect(resolution.entry)
@@ -49,7 +49,7 @@ export function resolveItemWithHistory<Entry extends TransferEntry>(
   const next = targetId === item.id ? { ...item, alternateId: undefined } : item;
   if (nameEntry) {
     const hasDerivedId = next.alternateId !== undefined;
-    return resolveItem({ ...next, id: nameKey!, hasDerivedId }, entriesByKey, absentKeys);
+    return resolveItem({ ...next, id: nameKey!, hasDerivedId }, entriesByKey, absentKeys, true);
   }
   return txIdPayment ? { status: "ambiguous", entry: txIdPayment } : { status: "send", next };
 }

@@ -38,6 +38,7 @@ export function resolveItem<Entry extends TransferEntry>(
   item: Item,
   entriesByKey: ReadonlyMap<string, Entry>,
   absentKeys: ReadonlySet<string>,
+  mayHaveHistory = false,
 ): Resolution<Entry> {
   const keys = listKeys(item);
   if (!keys.every((key) => entriesByKey.has(key))) {
@@ -46,7 +47,9 @@ export function resolveItem<Entry extends TransferEntry>(
   // Files of earlier releases paid transactions that share a TxId.
   const own = entriesByKey.get(item.id)!;
   const paths = (
-    own.resultCode === ResultCode.Ok && mayBeLegacyFileRow(own.item) ? [item.id] : keys
+    mayHaveHistory && own.resultCode === ResultCode.Ok && mayBeLegacyFileRow(own.item)
+      ? [item.id]
+      : keys
   ).map((key) => followKey(item, key, entriesByKey));
   const recordedKey = paths.find(({ end }) => end === "recorded key")?.lastKey;
   if (recordedKey !== undefined) {
@@ -87,11 +90,14 @@ export function resolveItem<Entry extends TransferEntry>(
     hasOneUetr &&
     (entry.item.kind === Kind.Cancellation ||
       content === undefined ||
-      hasEqualContent(content, entry.item));
+      hasEqualContent(content, entry.item, mayHaveHistory));
   const corrections: Entry[] = [];
   for (const { item: recorded, uetrLinkIndex } of isSamePayment ? entries : []) {
     // A UETR with other content excludes no other, so its corrected resend needs a further link.
-    if (uetrLinkIndex !== undefined && !isResendOf(entry.item, recorded, recorded)) {
+    if (
+      uetrLinkIndex !== undefined &&
+      !isResendOf(entry.item, recorded, recorded, mayHaveHistory)
+    ) {
       const correctionId = deriveCorrectionId(recorded.id);
       const correction = entriesByKey.get(correctionId);
       if (correction !== undefined) {
@@ -114,7 +120,8 @@ export function resolveItem<Entry extends TransferEntry>(
     }
   }
   const earlier =
-    isSamePayment && findEarlierUetr([...entries, ...corrections], entry.item, entriesByKey);
+    isSamePayment &&
+    findEarlierUetr([...entries, ...corrections], entry.item, entriesByKey, mayHaveHistory);
   if (earlier) {
     return earlier === "conflict"
       ? { status: "conflict", entry }
@@ -135,6 +142,7 @@ function findEarlierUetr(
   entries: TransferEntry[],
   first: Item,
   entriesByKey: ReadonlyMap<string, TransferEntry>,
+  mayHaveHistory: boolean,
 ): "conflict" | { missingId: string } | undefined {
   for (const { item, uetrLinkIndex = 0 } of entries) {
     if (uetrLinkIndex === MAX_UETR_LINK_COUNT) {
@@ -146,7 +154,10 @@ function findEarlierUetr(
       if (resend === undefined) {
         return { missingId: linkId };
       }
-      if (resend.alternateId === item.alternateId && isResendOf(first, resend, item)) {
+      if (
+        resend.alternateId === item.alternateId &&
+        isResendOf(first, resend, item, mayHaveHistory)
+      ) {
         return "conflict";
       }
     }
@@ -155,13 +166,14 @@ function findEarlierUetr(
 }
 
 /** Only a payment file can tell which of two different resends is an earlier release's row. */
-function isResendOf(first: Item, earlier: Item, later: Item): boolean {
+function isResendOf(first: Item, earlier: Item, later: Item, mayHaveHistory: boolean): boolean {
   return (
     [first.kind, earlier.kind].includes(Kind.Cancellation) ||
-    (hasEqualContent(earlier, first) &&
-      (!mayBeLegacyFileRow(first) ||
+    (hasEqualContent(earlier, first, mayHaveHistory) &&
+      (!mayHaveHistory ||
+        !mayBeLegacyFileRow(first) ||
         later.kind === Kind.Cancellation ||
-        hasEqualContent(earlier, later)))
+        hasEqualContent(earlier, later, false)))
   );
 }
 
@@ -211,15 +223,19 @@ function listUetrs({ id, alternateId, hasDerivedId }: Item): string[] {
   return alternateId === undefined || hasDerivedId ? [] : [id];
 }
 
-/** A details hash or a reference that only one side states makes no difference. */
-function hasEqualContent(left: Item, right: Item): boolean {
+/**
+ * A details hash or a reference that only one side states makes no difference. `mayBeLegacy` says
+ * that `right` is an entry which a release before 0.4.0 may have made.
+ */
+function hasEqualContent(left: Item, right: Item, mayBeLegacy: boolean): boolean {
   return (
     left.kind === right.kind &&
     hasEqualHead(left, right) &&
     (!left.detailsHash || !right.detailsHash || left.detailsHash.equals(right.detailsHash)) &&
     (left.reference.equals(right.reference) ||
-      statesNoReference(left, right) ||
-      statesNoReference(right, left))
+      statesNoReference(left) ||
+      statesNoReference(right) ||
+      (mayBeLegacy && hasDerivedReference(right, left)))
   );
 }
 
@@ -233,10 +249,11 @@ function hasEqualHead(left: Item, right: typeof NO_CONTENT): boolean {
 }
 
 /** Returns whether `item` is a row of a payment file without a reference of the user's. */
-function statesNoReference(item: Item, other: Item): boolean {
-  if (item.reference.length === 0) {
-    return item.hasFileHash;
-  }
+function statesNoReference(item: Item): boolean {
+  return item.reference.length === 0 && item.hasFileHash;
+}
+
+function hasDerivedReference(item: Item, other: Item): boolean {
   return other.reference.length === 0
     ? mayBeLegacyFileRow(item)
     : matchesReference(item, TAGGED_REFERENCE);

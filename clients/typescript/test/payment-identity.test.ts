@@ -71,6 +71,14 @@ test("cancelling the keys of a conflict is a conflict, in either order", async (
   assert.equal(await cancelPayment(first), "saved 0");
 });
 
+test("compares a submission's reference of 32 hexadecimal digits", async () => {
+  assert.equal(await submitPayment(first), "saved 0");
+  assert.equal(
+    await submitPayment(first, { reference: Buffer.from("a".repeat(32)) }),
+    "conflict 0",
+  );
+});
+
 test("rejects the ID of a link", async () => {
   const linkId = "FF554554-524c-4b0f-9a41-5fe74b795b8e";
   await assert.rejects(submitPayment(linkId), /reserved prefix/);
@@ -140,6 +148,7 @@ test("pays nothing under either key of a cancelled payment", async () => {
 });
 
 test("answers a claim of an earlier release with the payment that it names", async () => {
+  region.hasBankStartedMigrated = false;
   const reference = Buffer.from(`${"a".repeat(32)}/file:0123456789ab:0123456789ab`);
   recordClaim(second, `alias/${first}`);
   region.recordItem(createItem({ ...CONTENT, id: first, reference }));

@@ -122,6 +122,40 @@ class PaymentIdentityTest extends GatewayTestBase {
   }
 
   @Test
+  void comparesAReferenceThatResemblesThatOfAnEarlierRelease() throws IOException {
+    String reference = ",'reference':'" + "0a".repeat(16) + "'";
+    String plainId = "'transfer_id':'" + UUID.randomUUID() + "'";
+    String referencedId = "'transfer_id':'" + UUID.randomUUID() + "'";
+    assertReply(submitPayment(plainId), 200, "saved");
+    assertReply(submitPayment(referencedId + reference), 200, "saved");
+
+    assertReply(submitPayment(plainId + reference), 409, "conflict");
+    assertReply(submitPayment(referencedId), 409, "conflict");
+    assertReply(
+        submitPayment(
+            referencedId + reference + "," + plainId.replace("transfer_id", "alternate_id")),
+        409,
+        "conflict");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lookupAgreesWithACorrectedResend(boolean isUetrAdded) throws IOException {
+    UUID id = UUID.randomUUID();
+    UUID alternateId = UUID.randomUUID();
+    String keys = "'transfer_id':'" + id + "','alternate_id':'" + alternateId + "'";
+    String lookupPath = "/v1/transfers/" + (isUetrAdded ? id : alternateId);
+    assertReply(
+        submitPayment("'transfer_id':'" + (isUetrAdded ? alternateId : id) + "'"), 200, "saved");
+    assertReply(submitPayment(keys + ",'reference':'wrong'"), 409, "conflict");
+    assertReply(gateway.sendGet(lookupPath), 409, "conflict");
+
+    assertReply(submitPayment(keys), 200, "saved");
+
+    assertReply(gateway.sendGet(lookupPath), 200, "\"result\":\"ok\"");
+  }
+
+  @Test
   void rejectsTheIdOfALink() throws IOException {
     String id = "ff554554-524c-4b00-9a41-5fe74b795b8e";
 

@@ -1,5 +1,7 @@
 package io.kestrel.client;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.kestrel.client.internal.legacy.LegacyClaims;
 import io.kestrel.client.internal.legacy.LegacyReferences;
 import io.kestrel.client.internal.lookup.PaymentComparison;
@@ -28,6 +30,8 @@ public final class PaymentResolver {
   private final Transfer transfer;
   private final Function<UUID, @Nullable TransferReceipt> entries;
 
+  private final boolean mayHaveHistory;
+
   /** Without repetitions; that of the transfer's {@code id} is first. */
   private final List<TransferReceipt> firstEntries = new ArrayList<>(1);
 
@@ -41,7 +45,14 @@ public final class PaymentResolver {
 
   private @Nullable Transfer correction;
 
-  private PaymentResolver(Transfer transfer, Function<UUID, @Nullable TransferReceipt> entries) {
+  /** The content of a corrected resend of the key that is looked up. */
+  private @Nullable Transfer correctedContent;
+
+  private PaymentResolver(
+      Transfer transfer,
+      Function<UUID, @Nullable TransferReceipt> entries,
+      boolean mayHaveHistory) {
+    this.mayHaveHistory = mayHaveHistory;
     this.transfer = transfer;
     this.entries = entries;
   }
@@ -50,25 +61,38 @@ public final class PaymentResolver {
    * Follows the keys of {@code transfer}.
    *
    * @param entries gives the verified entry that recorded a key, or null if none is known
+   * @param mayHaveHistory whether the bank may have paid with a release before 0.4.0
    */
   public static PaymentResolver resolveTransfer(
-      Transfer transfer, Function<UUID, @Nullable TransferReceipt> entries) {
-    PaymentResolver resolver = new PaymentResolver(transfer, entries);
+      Transfer transfer,
+      Function<UUID, @Nullable TransferReceipt> entries,
+      boolean mayHaveHistory) {
+    PaymentResolver resolver = new PaymentResolver(transfer, entries, mayHaveHistory);
     resolver.addUetr(transfer);
     resolver.followKey(transfer.id());
     if (transfer.alternateId() != null && !resolver.isLegacyFilePayment()) {
       resolver.followKey(transfer.alternateId());
     }
-    resolver.duplicates.forEach(resolver::addEarlierUetrs);
-    resolver.duplicates.forEach(resolver::followCorrection);
+    resolver.followLinks();
+    resolver.duplicates.forEach(resolver::requireCorrection);
     return resolver;
   }
 
   /** Follows one key, for a look-up. */
   public static PaymentResolver resolveKey(
-      UUID key, Function<UUID, @Nullable TransferReceipt> entries) {
-    // A cancellation has no content either, so it gets the same answer.
-    return resolveTransfer(Transfer.createCancellation(key, null), entries);
+      UUID key, Function<UUID, @Nullable TransferReceipt> entries, boolean mayHaveHistory) {
+    // A cancellation has no content either.
+    PaymentResolver resolver =
+        new PaymentResolver(Transfer.createCancellation(key, null), entries, mayHaveHistory);
+    resolver.followKey(key);
+    resolver.readCorrectedContent();
+    resolver.followLinks();
+    return resolver;
+  }
+
+  private void followLinks() {
+    duplicates.forEach(this::addEarlierUetrs);
+    duplicates.forEach(this::followCorrection);
   }
 
   /** Returns the keys whose entries are needed, and were not given. */
@@ -122,10 +146,12 @@ public final class PaymentResolver {
   /** A cancellation has the content of the nearest duplicate that has any, or else equals all. */
   private boolean hasContentOf(Transfer first) {
     return isCancellation(first)
-        || Stream.concat(Stream.of(transfer), duplicates.stream().map(TransferReceipt::getTransfer))
+        || Stream.concat(
+                Stream.of(requireNonNullElse(correctedContent, transfer)),
+                duplicates.stream().map(TransferReceipt::getTransfer))
             .filter(candidate -> !isCancellation(candidate))
             .limit(1)
-            .allMatch(content -> PaymentComparison.hasEqualContent(content, first));
+            .allMatch(content -> PaymentComparison.hasEqualContent(content, first, mayHaveHistory));
   }
 
   private static boolean isCancellation(Transfer candidate) {
@@ -135,7 +161,8 @@ public final class PaymentResolver {
   /** Earlier releases paid under a UETR although its {@code TxId} belonged to another payment. */
   private boolean isLegacyFilePayment() {
     TransferReceipt entry = entries.apply(transfer.id());
-    return entry != null
+    return mayHaveHistory
+        && entry != null
         && !firstEntries.isEmpty()
         && entry.getResult() == ResultCode.OK
         && LegacyReferences.mayBeDerived(entry.getTransfer());
@@ -227,9 +254,7 @@ public final class PaymentResolver {
    */
   private void followCorrection(TransferReceipt duplicate) {
     Transfer recorded = duplicate.getTransfer();
-    if (!duplicate.getEntry().addsUetr()
-        || !isSamePayment()
-        || isResendOf(firstEntries.get(0).getTransfer(), recorded, recorded)) {
+    if (!duplicate.getEntry().addsUetr() || !isSamePayment() || !hasOtherContent(duplicate)) {
       return;
     }
     UUID correctionId = UetrLinks.deriveCorrectionId(recorded.id());
@@ -249,16 +274,71 @@ public final class PaymentResolver {
     }
   }
 
+  /** Returns the key that {@code duplicate} recorded. */
+  private static UUID getAddedKey(TransferReceipt duplicate) {
+    Transfer recorded = duplicate.getTransfer();
+    return duplicate.getResult() == ResultCode.DUPLICATE_ID
+        ? requireNonNullElse(recorded.alternateId(), recorded.id())
+        : recorded.id();
+  }
+
+  private boolean hasOtherContent(TransferReceipt duplicate) {
+    Transfer recorded = duplicate.getTransfer();
+    return firstEntries.size() == 1
+        && !isResendOf(firstEntries.get(0).getTransfer(), recorded, recorded);
+  }
+
+  /** Makes a look-up agree with a resend that has corrected the content under its key. */
+  private void readCorrectedContent() {
+    duplicates.stream()
+        .filter(duplicate -> !isCancellation(duplicate.getTransfer()))
+        .limit(1)
+        .filter(this::hasOtherContent)
+        .forEach(
+            duplicate -> {
+              UUID correctionId = UetrLinks.deriveCorrectionId(getAddedKey(duplicate));
+              TransferReceipt entry = entries.apply(correctionId);
+              if (entry == null) {
+                missingKeys.add(correctionId);
+              } else {
+                correctedContent = entry.getTransfer();
+              }
+            });
+  }
+
+  /** Requests the entry that {@link #readCorrectedContent} reads, for a key that is no UETR. */
+  private void requireCorrection(TransferReceipt duplicate) {
+    if (correction != null
+        || isCancellation(transfer)
+        || !transfer.getKind().allowsAlternateId()
+        || duplicate.getEntry().addsUetr()
+        || !hasOtherContent(duplicate)
+        || !isSamePayment()) {
+      return;
+    }
+    UUID correctionId = UetrLinks.deriveCorrectionId(getAddedKey(duplicate));
+    if (entries.apply(correctionId) == null) {
+      missingKeys.add(correctionId);
+      correction =
+          transfer
+              .withAlternateId(null)
+              .withId(correctionId)
+              .withAlternateId(getAddedKey(duplicate))
+              .withDerivedId(true);
+    }
+  }
+
   /**
    * Only a payment file can compare the details of an earlier release's payment. It then decides
    * between {@code earlier} and {@code later}, if those differ.
    */
-  private static boolean isResendOf(Transfer first, Transfer earlier, Transfer later) {
+  private boolean isResendOf(Transfer first, Transfer earlier, Transfer later) {
     return isCancellation(first)
         || isCancellation(earlier)
-        || (PaymentComparison.hasEqualContent(earlier, first)
-            && (!LegacyReferences.mayBeDerived(first)
+        || (PaymentComparison.hasEqualContent(earlier, first, mayHaveHistory)
+            && (!mayHaveHistory
+                || !LegacyReferences.mayBeDerived(first)
                 || isCancellation(later)
-                || PaymentComparison.hasEqualContent(earlier, later)));
+                || PaymentComparison.hasEqualContent(earlier, later, /* mayBeLegacy= */ false)));
   }
 }

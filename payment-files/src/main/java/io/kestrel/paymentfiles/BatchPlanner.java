@@ -48,6 +48,9 @@ final class BatchPlanner {
   /** The IDs that a loser has used up, and whose replacement ID is not recorded. */
   private final Set<UUID> unreplacedIds = new HashSet<>();
 
+  /** The IDs that a single call has recorded, whose entries have no details to match a row by. */
+  private final Set<UUID> untaggedIds = new HashSet<>();
+
   BatchPlanner(
       LedgerClient bank, NamedBatch batch, InstructionSpool spool, EarlierPayments earlierPayments)
       throws IOException {
@@ -225,17 +228,43 @@ final class BatchPlanner {
                 start.getPosition(),
                 isFinished ? "" : "run that file again; ");
     Function<Instruction, RowPlan> unmatchedPlanner =
-        row ->
-            isFinished && !hasUncertainRow
-                ? new RowPlan.Withhold(
-                    row, InstructionResult.Status.CONFLICT, "not sent: " + reason)
-                : RowPlan.createHold(row, reason);
+        row -> {
+          UUID untaggedId = findUntaggedId(row, matches);
+          if (untaggedId != null) {
+            return batch.getRowCount(row.transfer()) == 1
+                    && !matches.isRecorded(batch.deriveId(row.transfer(), 2))
+                ? new RowPlan.Send(row.withKeys(untaggedId, null))
+                : RowPlan.createHold(
+                    row,
+                    "it may be the row that was cancelled or paid by its id=%s, which 'transfer get' shows; %s"
+                        .formatted(untaggedId, reason));
+          }
+          return isFinished && !hasUncertainRow
+              ? new RowPlan.Withhold(row, InstructionResult.Status.CONFLICT, "not sent: " + reason)
+              : RowPlan.createHold(row, reason);
+        };
     Function<Instruction, RowPlan> planner = planMatches(matches, unmatchedPlanner);
     return row ->
         matches.hasUnmatchedRow()
                 && undecidedRows.getValue(row.transfer().id()) != TransferIdMap.ABSENT
             ? unmatchedPlanner.apply(row.withKeys(TransferIds.NO_ID, null))
             : planner.apply(row);
+  }
+
+  /**
+   * Returns one of {@link #untaggedIds} that a row with the content of {@code row} has, or null.
+   */
+  private @Nullable UUID findUntaggedId(Instruction row, OccurrenceAssignment matches) {
+    for (int occurrence = 1; !untaggedIds.isEmpty(); occurrence++) {
+      UUID id = batch.deriveId(row.transfer(), occurrence);
+      if (untaggedIds.contains(id)) {
+        return id;
+      }
+      if (occurrence >= batch.getRowCount(row.transfer()) && !matches.isRecorded(id)) {
+        break;
+      }
+    }
+    return null;
   }
 
   /** Sending a matched row records nothing. The ID of any other may be that of another payment. */
@@ -260,6 +289,9 @@ final class BatchPlanner {
               if (payment == null) {
                 unreplacedIds.add(id);
               } else {
+                if (FileTag.findTag(payment.getTransfer()) == null) {
+                  untaggedIds.add(id);
+                }
                 labels.put(
                     id, listLabels(payment.getTransfer(), FileTag.findTag(payment.getTransfer())));
               }
@@ -273,6 +305,6 @@ final class BatchPlanner {
       return List.of();
     }
     String label = tag.detailsHash() + ";" + new String(transfer.reference(), US_ASCII);
-    return List.of(tag.fractionsHash() + ";" + label, ";" + label);
+    return List.of(tag.variantHash() + ";" + label, ";" + label);
   }
 }

@@ -78,8 +78,9 @@ final class CreditTransferParser {
     LocalDate date = SettlementTerms.findDate(header, transaction);
     RowDetails details =
         RowDetails.createForPacs008(
-            listDetails(transaction, date, MessageElement::getCanonicalText),
-            listDetails(transaction, date, MessageElement::getText));
+                listDetails(transaction, date, MessageElement::getCanonicalText),
+                listDetails(transaction, date, MessageElement::getText))
+            .withExactValues(listExactValues(transaction, date, endToEndId));
     long earliestMillis =
         date == null ? 0 : date.atStartOfDay().toInstant(EARLIEST_TIME_ZONE).toEpochMilli();
     return new Instruction(
@@ -90,6 +91,28 @@ final class CreditTransferParser {
   /** Returns whether the details hash covers the transaction's element {@code name}. */
   static boolean isDetail(String name) {
     return DETAIL_SUBTREES.contains(name);
+  }
+
+  private static List<Detail> listExactValues(
+      MessageElement transaction, @Nullable LocalDate date, String endToEndId) {
+    List<Detail> values = new ArrayList<>();
+    values.add(new Detail("EndToEndId", endToEndId));
+    values.add(new Detail("IntrBkSttlmDt", Objects.toString(date, "")));
+    for (MessageElement subtree : transaction.getChildren()) {
+      if (isDetail(subtree.getName())) {
+        addExactValues(subtree, subtree.getName(), values);
+      }
+    }
+    return values;
+  }
+
+  private static void addExactValues(MessageElement element, String path, List<Detail> values) {
+    if (element.getChildren().isEmpty() && !element.getText().isEmpty()) {
+      values.add(new Detail(path + element.getCurrency(), element.getCanonicalText()));
+    }
+    for (MessageElement child : element.getChildren()) {
+      addExactValues(child, path + "/" + child.getName(), values);
+    }
   }
 
   private static List<Detail> listDetails(

@@ -240,7 +240,7 @@ final class FileSubmission {
 
   /**
    * A resend has its payment's outcome although the directory now routes it differently, or not at
-   * all.
+   * all, and although another spelling has changed its details hash.
    */
   private List<InstructionResult> recognizeResends(List<InstructionResult> results) {
     List<InstructionResult> rows =
@@ -262,7 +262,10 @@ final class FileSubmission {
     return result.status() == InstructionResult.Status.REFUSED
         || (result.status() == InstructionResult.Status.CONFLICT
             && route != null
-            && !route.hasBothAccounts());
+            && (!route.hasBothAccounts()
+                || (result.receipt() != null
+                    && FileTag.hasExactDetails(
+                        result.instruction(), result.receipt().getTransfer()))));
   }
 
   /** Resolves each of {@code results} by its row's keys, in the same order. */
@@ -277,8 +280,7 @@ final class FileSubmission {
   private CompletableFuture<InstructionResult> resolveResend(
       InstructionResult result, Map<UUID, TransferReceipt> entries) {
     Instruction stated = result.instruction();
-    Outcome recorded =
-        PaymentResolver.resolveTransfer(createTransfer(stated), entries::get).findOutcome();
+    Outcome recorded = resolveTransfer(createTransfer(stated), entries).findOutcome();
     if (recorded == null) {
       return result.status() == InstructionResult.Status.REFUSED
           ? bank.refuseTransfer(createTransfer(stated))
@@ -297,12 +299,17 @@ final class FileSubmission {
         recorded instanceof Outcome.Conflict(TransferReceipt payment)
             ? router.restoreAccounts(stated, payment)
             : stated;
-    PaymentResolver resolver = PaymentResolver.resolveTransfer(createTransfer(row), entries::get);
+    Transfer transfer =
+        recorded instanceof Outcome.Conflict(TransferReceipt payment)
+                && FileTag.hasExactDetails(row, payment.getTransfer())
+            ? createTransfer(row).withDetailsHash(payment.getTransfer().detailsHash())
+            : createTransfer(row);
+    PaymentResolver resolver = resolveTransfer(transfer, entries);
     // One key is recorded, so the submission moves no money. It records the others.
     CompletableFuture<Outcome> outcome =
         resolver.listMissingKeys().isEmpty()
             ? CompletableFuture.completedFuture(requireNonNull(resolver.findOutcome()))
-            : bank.submit(createTransfer(row));
+            : bank.submit(transfer);
     return outcome.thenApply(
         value -> createResult(new SubmissionWindow.Answer(new RowPlan.Send(row), null), value));
   }
@@ -341,7 +348,7 @@ final class FileSubmission {
     Map<UUID, TransferReceipt> entries = readEntries(transfers);
     Map<UUID, Outcome> outcomes = new HashMap<>();
     for (Transfer transfer : transfers) {
-      PaymentResolver resolver = PaymentResolver.resolveTransfer(transfer, entries::get);
+      PaymentResolver resolver = resolveTransfer(transfer, entries);
       if (resolver.listMissingKeys().isEmpty()) {
         outcomes.compute(transfer.id(), (_, _) -> resolver.findOutcome());
       }
@@ -358,15 +365,16 @@ final class FileSubmission {
       entries.putAll(bank.findEntries(missingKeys));
       missingKeys =
           transfers.stream()
-              .flatMap(
-                  transfer ->
-                      PaymentResolver.resolveTransfer(transfer, entries::get)
-                          .listMissingKeys()
-                          .stream())
+              .flatMap(transfer -> resolveTransfer(transfer, entries).listMissingKeys().stream())
               .filter(requestedKeys::add)
               .toList();
     } while (!missingKeys.isEmpty());
     return entries;
+  }
+
+  private PaymentResolver resolveTransfer(Transfer transfer, Map<UUID, TransferReceipt> entries) {
+    return PaymentResolver.resolveTransfer(
+        transfer, entries::get, /* mayHaveHistory= */ status.migrationPosition().orElseThrow() > 0);
   }
 
   private static boolean isOpen(SubmissionWindow.Answer answer) {
@@ -388,9 +396,7 @@ final class FileSubmission {
         ? answer.outcome()
         : recorded) {
       case Outcome.Saved(TransferReceipt receipt) -> {
-        Match match =
-            FileTag.createForRow(row, rowsHash)
-                .matchTransfer(row.transfer(), receipt.getTransfer());
+        Match match = FileTag.matchTransfer(row, rowsHash, receipt.getTransfer());
         // A submission that ended as unknown may be the one that was recorded.
         boolean isEarlier =
             answer.outcome() == null

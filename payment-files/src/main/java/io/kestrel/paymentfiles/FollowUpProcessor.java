@@ -19,7 +19,6 @@ import io.kestrel.protocol.transfer.Transfer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -160,9 +159,8 @@ final class FollowUpProcessor {
       return TransactionStatus.createConflict(
           "the amount differs from that of the payment at position=" + payment.getPosition());
     }
-    if (!Objects.equals(
-        recorded.detailsHash(),
-        row.withAccounts(recorded.payerAccount(), recorded.payeeAccount()).hashDetails())) {
+    if (!FileTag.hasEqualDetails(
+        row.withAccounts(recorded.payerAccount(), recorded.payeeAccount()), recorded)) {
       return TransactionStatus.createConflict(
           "the payment at position=%d has these identifiers and this amount, but %s"
               .formatted(

@@ -226,7 +226,7 @@ public final class OccurrenceAssignment {
     return row.withKeys(batch.deriveId(row.transfer(), getOccurrence(row)), null);
   }
 
-  private boolean isRecorded(UUID id) {
+  boolean isRecorded(UUID id) {
     return paymentStates.getValue(id) != TransferIdMap.ABSENT;
   }
 

@@ -8,12 +8,14 @@ import io.kestrel.protocol.codec.Encodable;
 import java.math.BigDecimal;
 import java.text.Normalizer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.CharUtils;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +28,18 @@ import org.jspecify.annotations.Nullable;
  * @param fractionsHash of the numbers' fractions with their trailing zeros, or 0 if there are none.
  *     A spreadsheet drops those zeros, but 2027.10 may be another period than 2027.1.
  * @param hasTrailingZeros whether a fraction ends in 0
+ * @param exactHash of a transaction's values with their paths, currencies and order; 0 for CSV
  * @param raw the details before their decimals and code page were made canonical, if they differ
  */
 public record RowDetails(
-    String canonicalText, long fractionsHash, boolean hasTrailingZeros, @Nullable RowDetails raw)
+    String canonicalText,
+    long fractionsHash,
+    boolean hasTrailingZeros,
+    long exactHash,
+    @Nullable RowDetails raw)
     implements Encodable {
   private static final Pattern PUNCTUATION = Pattern.compile("[\\p{Punct}\\h\\v]+");
+  private static final Pattern UNICODE_PUNCTUATION = Pattern.compile("\\p{P}+");
 
   /** A separator between digits counts, or 1/11 and 11/1 would be one date. */
   private static final Pattern IGNORED_SEPARATOR = Pattern.compile("(?<!\\p{Nd}) | (?!\\p{Nd})");
@@ -59,6 +67,7 @@ public record RowDetails(
         normalizeDetails(details),
         fractionsHash,
         fractions.stream().anyMatch(fraction -> fraction.endsWith("0")),
+        /* exactHash= */ 0,
         rawDetails.equals(details) ? null : createDetails(rawDetails, rawDetails, mayBeText));
   }
 
@@ -125,6 +134,39 @@ public record RowDetails(
     return IGNORED_SEPARATOR.matcher(words).replaceAll("").toUpperCase(Locale.ROOT);
   }
 
+  /** Adds the hash of {@code values}, which ignores only their letter case and punctuation. */
+  RowDetails withExactValues(List<Detail> values) {
+    StringBuilder text = new StringBuilder();
+    for (Detail detail : values) {
+      String value =
+          StringUtils.isAsciiPrintable(detail.value())
+              ? normalizeAscii(detail.value())
+              : normalizeText(UNICODE_PUNCTUATION.matcher(detail.value()).replaceAll(" "));
+      if (!value.isEmpty()) {
+        text.append(detail.name()).append('=').append(value).append(',');
+      }
+    }
+    return new RowDetails(
+        canonicalText,
+        fractionsHash,
+        hasTrailingZeros,
+        TransferIds.computeHash("details", text.toString()),
+        raw);
+  }
+
+  /** Returns these details without those that have one of {@code names}. */
+  public RowDetails omitDetails(Collection<String> names) {
+    List<String> prefixes = names.stream().map(name -> normalizeValue(name) + "=").toList();
+    return new RowDetails(
+        Stream.of(canonicalText.split(",", -1))
+            .filter(pair -> prefixes.stream().noneMatch(pair::startsWith))
+            .collect(Collectors.joining(",")),
+        fractionsHash,
+        hasTrailingZeros,
+        exactHash,
+        raw == null ? null : raw.omitDetails(names));
+  }
+
   int getCharacterCount() {
     return canonicalText.length() + (raw == null ? 0 : raw.canonicalText.length());
   }
@@ -139,12 +181,17 @@ public record RowDetails(
         new String(reader.readBytes(reader.getRemaining()), UTF_8),
         reader.readLong(),
         reader.readBoolean(),
+        reader.readLong(),
         reader.readOptional(RowDetails::decode));
   }
 
   @Override
   public void encode(ByteWriter writer) {
     writer.writeBytes(canonicalText.getBytes(UTF_8));
-    writer.writeLong(fractionsHash).writeBoolean(hasTrailingZeros).writeOptional(raw);
+    writer
+        .writeLong(fractionsHash)
+        .writeBoolean(hasTrailingZeros)
+        .writeLong(exactHash)
+        .writeOptional(raw);
   }
 }

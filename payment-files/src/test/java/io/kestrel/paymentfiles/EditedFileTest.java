@@ -24,6 +24,44 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Files that are edited, interrupted or run concurrently, on a simulated ledger. */
 class EditedFileTest extends FileScenario {
   @Test
+  void cancelledRowKeepsItsStatusInAnExtendedBatch() {
+    nextClient.readStatus();
+    nextClient
+        .submit(
+            Transfer.createCancellation(
+                TransferIds.deriveFromBatch("PAYROLL", "1,3,200,EUR", 1), null))
+        .join();
+    assertThat(submitAmounts("1,Anna", "2,Bob", "3,Carl")).isEqualTo("1 settled cancelled settled");
+
+    assertThat(submitAmounts("1,Anna", "2,Bob", "3,Carl", "4,Dora"))
+        .isEqualTo("1 already_settled cancelled already_settled conflict");
+    assertThat(submitAmounts("1,Anna", "2,Bob", "3,Carl", "2,Dora"))
+        .isEqualTo("1 already_settled pending already_settled pending");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          <Ustrd> rent</Ustrd> | <Ustrd>A</Ustrd><Ustrd>B</Ustrd> | <Ustrd>B</Ustrd><Ustrd>A</Ustrd> | 1 conflict
+          <Ustrd> rent</Ustrd> | <Ustrd>004711</Ustrd> | <Ustrd>4711</Ustrd> | 1 conflict
+          <ChrgBr> | <InstdAmt Ccy="USD">1080</InstdAmt><ChrgBr> | <InstdAmt Ccy="JPY">1080</InstdAmt><ChrgBr> | 1 conflict
+          <Cdtr/> | <Cdtr><Nm>A</Nm><CtctDtls><Nm>B</Nm></CtctDtls></Cdtr> | <Cdtr><Nm>B</Nm><CtctDtls><Nm>A</Nm></CtctDtls></Cdtr> | 1 conflict
+          NOTPROVIDED | Invoice-1 | INVOICE 1 | 0 already_settled
+          rent | O’Brien – rent | O'Brien - rent | 0 already_settled
+          """)
+  void comparesATransactionsDetailsExactlyExceptForSpelling(
+      String original, String paidText, String resentText, String expectedStatuses) {
+    String transaction = SimulatedRun.formatTransaction("TX-1", UETR, 3, 5, "rent");
+    assertThat(submitMessage(transaction.replace(original, paidText))).isEqualTo("0 settled");
+
+    assertThat(submitMessage(transaction.replace(original, resentText)))
+        .isEqualTo(expectedStatuses);
+    assertThat(ledger.listPayments()).hasSize(1);
+  }
+
+  @Test
   void reportsItsOwnLatePaymentAsSettled() {
     nextClient.delaysRequests = true;
     nextClient.callListener = _ -> ledger.deliverDelayedRequest(new Random(1));

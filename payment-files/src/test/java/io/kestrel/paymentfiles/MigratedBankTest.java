@@ -509,6 +509,18 @@ class MigratedBankTest extends FileScenario {
   }
 
   @Test
+  void recognizesAPaidTransactionThatGainsItsRequiredAgents() {
+    recordSecondReleaseTransaction("TX-1", UETR, "rent");
+    String corrected =
+        SimulatedRun.formatTransaction("TX-1", UETR, 3, 5, "rent")
+            .replace("<FinInstnId/>", "<FinInstnId><BICFI>AAAADEF0</BICFI></FinInstnId>");
+
+    assertThat(submitMessage(corrected)).isEqualTo("1 already_settled");
+    assertThat(submitMessage(corrected.replace("rent", "tax"))).isEqualTo("1 conflict");
+    assertThat(ledger.listPayments()).hasSize(1);
+  }
+
+  @Test
   void paysNewUetrBesideAnEqualPaymentThatHadAUetr() {
     recordSecondReleaseTransaction("TX-1", UETR, "rent");
     assertThat(submitTransaction("TX-2", OTHER_UETR, "rent")).isEqualTo("0 settled");

@@ -87,10 +87,7 @@ class PaymentFileModelTest {
               new RecordLimitInputStream(new ByteArrayInputStream(text.getBytes(UTF_8))), spool);
       spool.startReading();
       return spool.readPage().stream()
-          .map(
-              row ->
-                  FileTag.createForRow(row, FileTag.findTag(recorded).rowsHash())
-                      .matchTransfer(row.transfer(), recorded))
+          .map(row -> FileTag.matchTransfer(row, FileTag.findTag(recorded).rowsHash(), recorded))
           .toList()
           .indexOf(Match.SAME_FILE);
     } catch (IOException exception) {

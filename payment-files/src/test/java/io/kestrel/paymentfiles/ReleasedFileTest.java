@@ -4,9 +4,14 @@ import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.client.EntryReceipt;
+import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.command.CommandFailure;
+import io.kestrel.command.PaymentIdentifier;
 import io.kestrel.paymentfiles.migration.FeedIndexer;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.receipt.ReceiptFile;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.support.Json;
@@ -19,6 +24,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,6 +67,37 @@ class ReleasedFileTest extends FileScenario {
     assertThat(submitFile("batch.csv", extended, BATCH, "--unchanged"))
         .isEqualTo("1" + PAID.repeat(3) + " settled");
     assertThat(submitFile("batch.csv", extended, BATCH)).isEqualTo("1" + PAID.repeat(4));
+  }
+
+  @Test
+  void recognizesWhatTheFourthReleasePaid() throws IOException {
+    nextClient.readStatus();
+    try (Stream<Path> files = Files.list(RELEASES.resolve("0.4.0"))) {
+      for (Path file : files.sorted().toList()) {
+        ReceiptFile receipt = ByteReader.decode(Files.readAllBytes(file), ReceiptFile::decode);
+        nextClient
+            .submit(
+                ((TransferReceipt) EntryReceipt.listEntries(receipt.receipt()).getFirst())
+                    .getTransfer())
+            .join();
+      }
+    }
+    int paymentCount = ledger.listPayments().size();
+
+    assertThat(submitFixture("history/ids-0.3.0.csv")).isEqualTo("0" + PAID.repeat(6));
+    assertThat(submitFixture("history/batch-0.3.0.csv", "--batch=payroll"))
+        .isEqualTo("0" + PAID.repeat(7));
+    assertThat(submitFixture("history/message-0.3.0.xml")).isEqualTo("0" + PAID.repeat(4));
+    for (String id :
+        List.of(
+            "PAY-0400", "7c9e6679742540de944be07fc1f90ae7", "cc9e6679742540de944be07fc1f90ae7")) {
+      Transfer resend =
+          PaymentIdentifier.parseFields(id, null, null)
+              .createTransfer(1, 3, 400, "EUR", new byte[0]);
+      assertThat(nextClient.submit(resend).join()).as(id).isInstanceOf(Outcome.Saved.class);
+    }
+    // The sandbox funds two accounts first.
+    assertThat(ledger.listPayments()).hasSize(paymentCount).hasSize(2 + 20);
   }
 
   @Test

@@ -150,13 +150,13 @@ final class SimulatedLedger {
       }
       recordTransfer(transfer, this);
       Transfer correction =
-          PaymentResolver.resolveTransfer(transfer, entriesByKey::get).findCorrection();
+          PaymentResolver.resolveTransfer(transfer, entriesByKey::get, true).findCorrection();
       if (correction != null) {
         recordTransfer(correction, this);
       }
       return CompletableFuture.completedFuture(
           requireNonNull(
-              PaymentResolver.resolveTransfer(transfer, entriesByKey::get).findOutcome()));
+              PaymentResolver.resolveTransfer(transfer, entriesByKey::get, true).findOutcome()));
     }
 
     /** Submits {@code transfer} in the format of the earlier releases, which a migration ends. */

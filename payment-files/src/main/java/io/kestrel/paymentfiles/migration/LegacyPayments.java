@@ -163,6 +163,9 @@ public final class LegacyPayments implements EarlierPayments {
       return Match.UNVERIFIED;
     }
     if (isTransaction && !transactions.hasEqualDetails(row, payment)) {
+      if (transactions.hasEqualDetailsBeforeCorrection(row, payment)) {
+        return Match.UNVERIFIED;
+      }
       return transactions.isSaltKnown(row, payment) ? Match.OTHER_PAYMENT : Match.UNDECIDED;
     }
     if (!isTransaction) {

@@ -11,6 +11,7 @@ import io.kestrel.paymentfiles.FileOptions;
 import io.kestrel.paymentfiles.Identifiers;
 import io.kestrel.paymentfiles.Instruction;
 import io.kestrel.paymentfiles.InstructionResult;
+import io.kestrel.paymentfiles.RowDetails;
 import io.kestrel.paymentfiles.RowPlan;
 import io.kestrel.paymentfiles.TransferIds;
 import io.kestrel.protocol.entry.ResultCode;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class LegacyTransactions {
   private static final int MAX_NAMED_COUNT = 10;
+
+  /** The details that ISO's schema requires. */
+  private static final List<String> REQUIRED_DETAILS =
+      List.of("Dbtr", "DbtrAgt", "CdtrAgt", "Cdtr");
 
   /**
    * Each is one hash, since the recorded hash of an EndToEndId has the payment's ID as its salt.
@@ -269,7 +275,7 @@ final class LegacyTransactions {
     Transfer recorded = entry.getTransfer();
     if (!ledger.isLegacyEntry(entry)) {
       return PaymentComparison.hasEqualContent(
-          row.transfer().withDetailsHash(row.hashDetails()), recorded);
+          row.transfer().withDetailsHash(row.hashDetails()), recorded, /* mayBeLegacy= */ false);
     }
     return TransferIds.formatContent(recorded).equals(TransferIds.formatContent(row.transfer()))
         && !isOtherTransaction(row, entry)
@@ -296,6 +302,22 @@ final class LegacyTransactions {
 
   /** The salt of a details hash is the key of the payment's TxId, or else its UETR. */
   boolean hasEqualDetails(Instruction row, TransferReceipt payment) {
+    return hasEqualDetails(row, row.details(), payment);
+  }
+
+  /** Returns whether {@code row} only adds elements that the earlier releases did not require. */
+  boolean hasEqualDetailsBeforeCorrection(Instruction row, TransferReceipt payment) {
+    return IntStream.range(1, 1 << REQUIRED_DETAILS.size())
+        .mapToObj(
+            subset ->
+                IntStream.range(0, REQUIRED_DETAILS.size())
+                    .filter(bit -> (subset & (1 << bit)) != 0)
+                    .mapToObj(REQUIRED_DETAILS::get)
+                    .toList())
+        .anyMatch(names -> hasEqualDetails(row, row.details().omitDetails(names), payment));
+  }
+
+  private boolean hasEqualDetails(Instruction row, RowDetails details, TransferReceipt payment) {
     UUID id = payment.getTransfer().id();
     long detailsHash = requireNonNull(LegacyFormat.findTag(payment.getTransfer())).detailsHash();
     return Stream.of(
@@ -303,8 +325,7 @@ final class LegacyTransactions {
             Stream.ofNullable(getIdentifiers(row).findTransactionKey()),
             index.get().listAliases(id).stream())
         .flatMap(salts -> salts)
-        .anyMatch(
-            salt -> LegacyFormat.listDetailsHashes(salt, row.details()).contains(detailsHash));
+        .anyMatch(salt -> LegacyFormat.listDetailsHashes(salt, details).contains(detailsHash));
   }
 
   /** Release 0.2.0 did not record a TxId that an earlier payment had too. */

@@ -94,7 +94,8 @@ public final class LookupResults implements TransferLookup.Listener {
   private PaymentResolver resolveKey(UUID key) {
     FormerKeys formerKeys = entries.containsKey(key) ? FormerKeys.NONE : getFormerKeys(key);
     UUID nameKey = formerKeys.findNameEntry(entries) == null ? null : formerKeys.nameKey();
-    return PaymentResolver.resolveKey(requireNonNullElse(nameKey, key), entries::get);
+    return PaymentResolver.resolveKey(
+        requireNonNullElse(nameKey, key), entries::get, followsFormerKeys);
   }
 
   private FormerKeys getFormerKeys(UUID key) {

@@ -12,9 +12,11 @@ public final class PaymentComparison {
 
   /**
    * Compares everything but the keys and the file hash. Details or a derived reference that only
-   * one side has make no difference. The relation is symmetric, but not transitive.
+   * one side has make no difference. The relation is not transitive.
+   *
+   * @param mayBeLegacy whether {@code right} is an entry that a release before 0.4.0 may have made
    */
-  public static boolean hasEqualContent(Transfer left, Transfer right) {
+  public static boolean hasEqualContent(Transfer left, Transfer right, boolean mayBeLegacy) {
     return left.payerAccount() == right.payerAccount()
         && left.payeeAccount() == right.payeeAccount()
         && left.amount() == right.amount()
@@ -23,16 +25,18 @@ public final class PaymentComparison {
             || right.detailsHash() == null
             || left.detailsHash().equals(right.detailsHash()))
         && (Arrays.equals(left.reference(), right.reference())
-            || statesNoReference(left, right)
-            || statesNoReference(right, left))
+            || statesNoReference(left)
+            || statesNoReference(right)
+            || (mayBeLegacy && hasDerivedReference(right, left)))
         && areActionsEqual(left.action(), right.action());
   }
 
-  private static boolean statesNoReference(Transfer transfer, Transfer other) {
-    if (transfer.reference().length == 0) {
-      // A pacs.008 message has no element for a reference.
-      return transfer.fileHash() != null;
-    }
+  /** A pacs.008 message has no element for a reference. */
+  private static boolean statesNoReference(Transfer transfer) {
+    return transfer.reference().length == 0 && transfer.fileHash() != null;
+  }
+
+  private static boolean hasDerivedReference(Transfer transfer, Transfer other) {
     return other.reference().length == 0
         ? LegacyReferences.mayBeDerived(transfer)
         : LegacyReferences.isDerived(transfer);

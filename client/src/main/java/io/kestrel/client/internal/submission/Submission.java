@@ -192,13 +192,15 @@ final class Submission {
   }
 
   PaymentResolver resolvePayment() {
-    PaymentResolver resolver = PaymentResolver.resolveTransfer(payment, entries::get);
+    PaymentResolver resolver =
+        PaymentResolver.resolveTransfer(payment, entries::get, bank.mayHaveHistory());
     // The caller of createReservation holds only the payment, and cancels with that.
     if (isCancellation()
         && payment.getKind() == TransferKind.PAYMENT
         && resolver.findOutcome() instanceof Outcome.Conflict conflict
         && conflict.receipt().getTransfer().action() instanceof Action.Reservation reservation) {
-      return PaymentResolver.resolveTransfer(payment.withAction(reservation), entries::get);
+      return PaymentResolver.resolveTransfer(
+          payment.withAction(reservation), entries::get, bank.mayHaveHistory());
     }
     return resolver;
   }

@@ -27,7 +27,13 @@ class PaymentComparisonTest {
     HASH + ", fedcba9876543210fedcba9876543210, false"
   })
   void comparesOnlyStatedReferences(String left, String right, boolean expected) {
-    assertComparison(createTransfer(left), createTransfer(right), expected);
+    Transfer recorded = createTransfer(left);
+    Transfer stated = createTransfer(right);
+
+    assertThat(PaymentComparison.hasEqualContent(stated, recorded, true)).isEqualTo(expected);
+    assertThat(PaymentComparison.hasEqualContent(recorded, stated, true))
+        .isEqualTo(left.equals(right));
+    assertComparison(recorded, stated, left.equals(right));
   }
 
   @Test
@@ -62,8 +68,8 @@ class PaymentComparisonTest {
   }
 
   private static void assertComparison(Transfer first, Transfer second, boolean expected) {
-    assertThat(PaymentComparison.hasEqualContent(first, second)).isEqualTo(expected);
-    assertThat(PaymentComparison.hasEqualContent(second, first)).isEqualTo(expected);
+    assertThat(PaymentComparison.hasEqualContent(first, second, false)).isEqualTo(expected);
+    assertThat(PaymentComparison.hasEqualContent(second, first, false)).isEqualTo(expected);
   }
 
   private static Transfer createTransfer(String reference) {
