@@ -13,4 +13,4 @@ Legs and credit copies record no key. That leaves the four cases of [the argumen
 
 **Cost.** None.
 
-**Test.** `SkippedKeysTest.keyOfASkippedVoidRequestIsNew`.
+**Test.** `VoidRequestTest.keyOfAVoidRequestThatASnapshotSkippedIsAbsent`. A first form without a liar cut the outbound links during two moves, and reached its state in only one seed of four.

@@ -7,6 +7,8 @@ import io.kestrel.protocol.api.ListRegistry;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.command.CommandFailure;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -94,6 +96,8 @@ public final class BankCommand {
       description = "Change a bank's home region. Its clients follow by themselves.",
       footer = "%nExample:%n  kestrel bank move 7 --home lagos --profile operator.toml")
   static final class Move extends BankChange {
+    private static final long STATUS_TIMEOUT_SECONDS = 5;
+
     @Option(
         names = "--home",
         required = true,
@@ -101,9 +105,35 @@ public final class BankCommand {
         description = "The region that orders its transfers from now on.")
     private String homeRegion;
 
+    @Option(
+        names = "--allow-backfill",
+        description = "Move even if the new home lacks IDs, so that the bank must wait for them.")
+    private boolean allowsBackfill;
+
     @Override
     Operation createOperation(OperatorSession session) {
-      return new RegistryOperation.MoveBank(bankId, session.getClusterId(homeRegion));
+      int clusterId = session.getClusterId(homeRegion);
+      if (!allowsBackfill && isNewHomeIndexing()) {
+        throw new CommandFailure(
+            "region %s is still fetching skipped entries, so bankId=%d could not pay there; wait with 'kestrel status --wait', or add --allow-backfill"
+                .formatted(homeRegion, bankId));
+      }
+      return new RegistryOperation.MoveBank(bankId, clusterId);
+    }
+
+    /** A region that this machine cannot reach does not prevent the move. */
+    private boolean isNewHomeIndexing() {
+      try (RegionSessions sessions = new RegionSessions(options.readProfile(), options.timeout)) {
+        return options.timeout.await(
+            sessions
+                .getOperator(homeRegion)
+                .getStatus()
+                .orTimeout(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .handle(
+                    (reports, failure) ->
+                        failure == null
+                            && RegionStatus.summarize(homeRegion, reports).isIndexingHistory()));
+      }
     }
   }
 

@@ -332,6 +332,15 @@ public record RegionStatus(
         > Configuration.computeFaultTolerance(voters.size());
   }
 
+  /** Returns whether f + 1 voters, and so a correct one, lack the IDs of some entries. */
+  boolean isIndexingHistory() {
+    return voters.stream()
+            .flatMap(voter -> Stream.ofNullable(voter.details))
+            .filter(details -> details.at("/sync/unindexed_entry_count").asLong(0) > 0)
+            .count()
+        > Configuration.computeFaultTolerance(voters.size());
+  }
+
   /** Returns the voters that report a gap in their history. */
   Set<String> listBackfillingNames() {
     return voters.stream()

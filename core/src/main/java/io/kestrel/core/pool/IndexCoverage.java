@@ -13,6 +13,15 @@ public interface IndexCoverage {
   /** Returns whether {@link #isComplete} holds for the banks that moved here too. */
   boolean areAllBanksComplete();
 
+  /**
+   * Returns the position such that {@link #isComplete} holds for the home banks that moved here
+   * before it. It is 0 unless {@link #isOwnClusterComplete}.
+   */
+  long getFirstSkippedPosition();
+
+  /** Returns whether the index holds every executed key of any region after {@code position}. */
+  boolean isCompleteAfter(long position);
+
   /** Returns whether no look-up needs the blocks of a peer. */
   default boolean hasAllIdsLocally() {
     return isOwnClusterComplete();

@@ -115,7 +115,7 @@ public final class WriteAvailability {
     return coverage.isComplete(bankId)
         && (bank == null
             || bank.movedPosition() == Entry.NO_POSITION
-            || clusterCoverage.hasEnoughCompletePeers());
+            || clusterCoverage.hasEnoughCompletePeers(bank.movedPosition()));
   }
 
   /** Returns what slow cores and disks add to a commit, as this replica estimates it. */

@@ -1,5 +1,6 @@
 package io.kestrel.core.verification;
 
+import io.kestrel.protocol.codec.BigEndian;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
@@ -14,6 +15,26 @@ public record Attestation(Hash headerHash) implements Encodable {
 
   /** Attests to no proposal, and asks for the receiver's attestations. */
   static final Attestation QUERY = new Attestation(Hash.ZERO);
+
+  /**
+   * Returns the message that reports {@code IndexCoverage.getFirstSkippedPosition}. Releases up to
+   * 0.4.0 take it for the attestation of an unknown proposal.
+   */
+  static Attestation createCoverageReport(long firstSkippedPosition) {
+    return new Attestation(
+        ByteReader.decode(
+            new ByteWriter()
+                .writeRaw(new byte[Hash.SIZE - Long.BYTES])
+                .writeLong(firstSkippedPosition)
+                .toByteArray(),
+            Hash::decode));
+  }
+
+  /** Returns the position of a {@link #createCoverageReport}, or 0 for any other message. */
+  long getFirstSkippedPosition() {
+    long position = BigEndian.getLong(headerHash.toBytes(), Hash.SIZE - Long.BYTES);
+    return equals(createCoverageReport(position)) ? position : 0;
+  }
 
   public static Attestation decode(ByteReader reader) {
     reader.expectVersion("attestation", VERSION);

@@ -8,6 +8,7 @@ import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Voter;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Tracks which voters have a gap in their ID index, from their queries for attestations. */
@@ -22,11 +23,12 @@ public final class ClusterCoverage {
       ChainStore chains,
       PeerDirectory directory,
       BooleanSupplier isOwnIndexComplete,
+      LongSupplier firstSkippedPosition,
       Environment environment) {
     this.chains = chains;
     this.directory = directory;
     this.isOwnIndexComplete = isOwnIndexComplete;
-    this.queries = new AttestationQueries(directory.getIdentityKey(), environment);
+    this.queries = new AttestationQueries(directory.getIdentityKey(), firstSkippedPosition, environment);
     this.scheduler = environment.scheduler();
   }
 
@@ -34,18 +36,21 @@ public final class ClusterCoverage {
     scheduler.schedulePeriodically(Scheduler.TICK_NANOS, this::announceGap);
   }
 
-  /** Returns whether f + 1 running voters have every ID, if this replica has them. */
-  public boolean hasEnoughCompletePeers() {
+  /**
+   * Returns whether f + 1 running voters have every ID of a bank that moved here at {@code
+   * movedPosition}, if this replica has them.
+   */
+  public boolean hasEnoughCompletePeers(long movedPosition) {
     Configuration configuration = findConfiguration();
     return configuration != null
-        && countCompletePeers(configuration) >= configuration.getFaultTolerance();
+        && countCompletePeers(configuration, movedPosition) >= configuration.getFaultTolerance();
   }
 
   /** Returns whether f + 1 running voters other than this replica have every ID. */
   public boolean canPeersAttest() {
     Configuration configuration = findConfiguration();
     return configuration != null
-        && countCompletePeers(configuration) >= configuration.getWeakQuorumSize();
+        && countCompletePeers(configuration, Long.MAX_VALUE) >= configuration.getWeakQuorumSize();
   }
 
   AttestationQueries getQueries() {
@@ -60,11 +65,11 @@ public final class ClusterCoverage {
     }
   }
 
-  private long countCompletePeers(Configuration configuration) {
+  private long countCompletePeers(Configuration configuration, long movedPosition) {
     return configuration.voters().stream()
         .map(Voter::getIdentityKey)
         .filter(key -> !key.equals(directory.getIdentityKey()))
-        .filter(peer -> directory.isResponsive(peer) && !queries.isQuerying(peer))
+        .filter(peer -> directory.isResponsive(peer) && queries.canCheckBank(peer, movedPosition))
         .count();
   }
 

@@ -102,6 +102,10 @@ public final class RequestAttestations {
       queries.onQuery(sender);
       return;
     }
+    if (attestation.getFirstSkippedPosition() != 0) {
+      queries.onCoverageReport(sender, attestation.getFirstSkippedPosition());
+      return;
+    }
     if (latestByPeer.put(sender, attestation.headerHash()) == null) {
       latestByPeer.keySet().removeIf(peer -> !directory.isLocalPeer(peer));
     }

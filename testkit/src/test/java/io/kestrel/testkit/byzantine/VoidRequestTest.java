@@ -2,6 +2,9 @@ package io.kestrel.testkit.byzantine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.core.store.TransferIdIndex;
+import io.kestrel.core.sync.StateSync;
+import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;
@@ -22,14 +25,15 @@ import org.junit.jupiter.api.Test;
 class VoidRequestTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
   private static final int BANK_ID = 0;
+  private static final int NEW_HOME = 2;
 
-  private final Simulation simulation = new Simulation(SimulationSettings.create(1, 4, 4));
-  private final SimulatedReplica leader = simulation.getReplicas(0).getFirst();
+  private final Simulation simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4));
+  private final SimulatedReplica leader = simulation.getReplicas(NEW_HOME).getFirst();
   private final ScriptedLiar liar = new ScriptedLiar(simulation, leader);
 
   VoidRequestTest() {
     simulation.start();
-    moveBank(BANK_ID);
+    moveBank();
   }
 
   @Test
@@ -51,7 +55,7 @@ class VoidRequestTest {
   @Test
   void commandAfterARestartAllowsNoVoidRequest() {
     simulation.runFor(Duration.ofSeconds(40));
-    for (SimulatedReplica voter : simulation.getReplicas(0).subList(1, 4)) {
+    for (SimulatedReplica voter : simulation.getReplicas(NEW_HOME).subList(1, 4)) {
       voter.kill();
       voter.start();
       simulation.runFor(Duration.ofSeconds(3));
@@ -70,8 +74,33 @@ class VoidRequestTest {
     assertThat(liar.getSubstituteVoteCount()).isZero();
   }
 
-  private void moveBank(int bankId) {
-    var _ = simulation.await("the move", simulation.getOperator().moveBank(bankId, 1), TIMEOUT);
+  @Test
+  void keyOfAVoidRequestThatASnapshotSkippedIsAbsent() {
+    String region = simulation.getRegions().get(NEW_HOME);
+    simulation.getBackfillFaults().dropResponses(_ -> true);
+    Cancellable partition =
+        simulation
+            .getLinks()
+            .cutLinks((from, to) -> !from.region().equals(region) && to.region().equals(region));
+    Transfer transfer = createTransfer();
+    proposeVoidRequest(List.of(transfer));
+    simulation.runFor(Duration.ofSeconds(5));
+    simulation.getBanks().awaitReceipts(List.of(1), TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(60));
+    partition.cancel();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    for (SimulatedReplica voter : simulation.getReplicas(NEW_HOME).subList(1, 4)) {
+      StateSync sync = voter.getReplica().getStateSync();
+      assertThat(sync.getStatus().missingEntryCount()).isPositive();
+      assertThat(sync.getIndexCoverage().isComplete(BANK_ID)).isTrue();
+      assertThat(sync.getIdIndex().findPositions(transfer.listKeys(BANK_ID)))
+          .containsExactly(TransferIdIndex.ABSENT);
+    }
+  }
+
+  private void moveBank() {
+    var _ = simulation.await("the move", simulation.getOperator().moveBank(BANK_ID, NEW_HOME), TIMEOUT);
     simulation.runUntilVotersAreCurrent(TIMEOUT);
   }
 
@@ -84,8 +113,7 @@ class VoidRequestTest {
         batch -> {
           BatchEditor editor = new BatchEditor(batch);
           RequestHeader header =
-              new RequestHeader(
-                  0,
+              new RequestHeader(NEW_HOME,
                   BANK_ID,
                   0,
                   editor.timestampMillis + 10_000,

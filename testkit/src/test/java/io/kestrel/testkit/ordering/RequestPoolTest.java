@@ -513,7 +513,7 @@ class RequestPoolTest {
                 directory,
                 coverage,
                 new ClusterCoverage(
-                    harness.chains, directory, coverage::areAllBanksComplete, environment),
+                    harness.chains, directory, coverage::areAllBanksComplete, coverage::getFirstSkippedPosition, environment),
                 () -> 0,
                 settings,
                 scheduler),
@@ -575,6 +575,16 @@ class RequestPoolTest {
     @Override
     public boolean areAllBanksComplete() {
       return isOwnClusterComplete();
+    }
+
+    @Override
+    public long getFirstSkippedPosition() {
+      return isIndexComplete ? Long.MAX_VALUE : 0;
+    }
+
+    @Override
+    public boolean isCompleteAfter(long position) {
+      return isIndexComplete;
     }
 
     @Override

@@ -2,7 +2,11 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.BankClient;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.Verified;
 import io.kestrel.protocol.entry.EntryKeys;
+import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.runtime.Cancellable;
@@ -23,13 +27,14 @@ class SkippedKeysTest extends MembershipScenario {
   SkippedKeysTest() {
     createNetwork(UnaryOperator.identity(), 4, 4, 4);
     simulation.start();
+    new SettlementTraffic(simulation, new SettlementChecker()).openAccounts();
     saveTransfer(SAO_PAULO);
   }
 
   @Test
   void secondUetrTakesTheLinkAfterASkippedOne() {
     submitPayment(TX_ID, null);
-    Cancellable fault = cutLinks(/* isInbound= */ true);
+    Cancellable fault = cutInboundLinks();
     submitPayment(new UUID(1, 1), TX_ID);
     returnBySnapshot(fault);
 
@@ -42,30 +47,19 @@ class SkippedKeysTest extends MembershipScenario {
   }
 
   @Test
-  void keyOfASkippedVoidRequestIsNew() {
-    Cancellable outboundFault = cutLinks(/* isInbound= */ false);
-    submitPayment(TX_ID, null);
-    for (int clusterId : List.of(FRANKFURT, SAO_PAULO)) {
-      simulation.await("the move", simulation.getOperator().moveBank(BANK_ID, clusterId), TIMEOUT);
-    }
+  void bankThatMovedBeforeTheGapPaysAfterAnotherMove() {
+    int earlierBankId = SimulatedBanks.getFirstBankId(SINGAPORE);
+    simulation.await("a move", simulation.getOperator().moveBank(earlierBankId, SAO_PAULO), TIMEOUT);
     simulation.runUntilVotersAreCurrent(TIMEOUT);
-    CompletableFuture<Cancellable> inboundFault = new CompletableFuture<>();
-    getLeader(FRANKFURT)
-        .getReplica()
-        .addChainListener(
-            (chain, _, payload) -> {
-              if (chain.getClusterId() == SAO_PAULO
-                  && !payload.requests().isEmpty()
-                  && !inboundFault.isDone()) {
-                inboundFault.complete(cutLinks(/* isInbound= */ true));
-              }
-            });
-    outboundFault.cancel();
-    returnBySnapshot(simulation.await("the void request's import", inboundFault, TIMEOUT));
+    returnBySnapshot(cutInboundLinks());
 
-    submitPayment(new UUID(1, 1), TX_ID);
+    simulation.await("a move", simulation.getOperator().moveBank(1, SAO_PAULO), TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(1));
 
-    assertThat(listEntries(TX_ID)).map(TransferEntry::result).containsExactly(ResultCode.OK);
+    assertThat(
+            simulation.await(
+                "an outcome", simulation.getBanks().submitNew(earlierBankId), Duration.ofSeconds(5)))
+        .isInstanceOf(Outcome.Saved.class);
   }
 
   private void returnBySnapshot(Cancellable fault) {
@@ -79,13 +73,12 @@ class SkippedKeysTest extends MembershipScenario {
         .allMatch(voter -> getSyncStatus(voter).missingEntryCount() > 0);
   }
 
-  private Cancellable cutLinks(boolean isInbound) {
+  private Cancellable cutInboundLinks() {
     return simulation
         .getLinks()
         .cutLinks(
             (from, to) ->
-                from.region().equals(REGION) != isInbound
-                    && to.region().equals(REGION) == isInbound);
+                !from.region().equals(REGION) && to.region().equals(REGION));
   }
 
   /** Submits once, without a client that would resend. */

@@ -127,6 +127,21 @@ public final class HistoryIndexer implements IndexCoverage {
   }
 
   @Override
+  public long getFirstSkippedPosition() {
+    List<PositionRange> ranges = skippedIds.positions().listRanges();
+    if (!isOwnClusterComplete()) {
+      return 0;
+    }
+    return ranges.isEmpty() ? Long.MAX_VALUE : ranges.getFirst().start();
+  }
+
+  @Override
+  public boolean isCompleteAfter(long position) {
+    return isOwnClusterComplete()
+        && !skippedIds.positions().overlapsRange(new PositionRange(position + 1, Long.MAX_VALUE));
+  }
+
+  @Override
   public boolean hasAllIdsLocally() {
     return !isInvalid && skippedIds.positions().containsAll(store.getUnindexedPositions());
   }

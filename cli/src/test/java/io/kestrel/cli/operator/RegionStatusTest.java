@@ -1,0 +1,38 @@
+package io.kestrel.cli.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.ReplicaReport;
+import io.kestrel.protocol.api.OperatorStatus;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.membership.Member;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RegionStatusTest {
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "2, true", "4, true"})
+  void regionIsIndexingOnlyIfACorrectVoterSaysSo(int indexingCount, boolean isExpected) {
+    List<ReplicaReport> reports =
+        IntStream.rangeClosed(1, 4)
+            .mapToObj(number -> createReport(number, number <= indexingCount ? 500 : 0))
+            .toList();
+
+    assertThat(RegionStatus.summarize("lagos", reports).isIndexingHistory()).isEqualTo(isExpected);
+  }
+
+  private static ReplicaReport createReport(int number, int unindexedEntryCount) {
+    return new ReplicaReport(
+        new Member(
+            "lagos-" + number,
+            PublicKey.parseHex(("0" + number).repeat(32)),
+            "localhost:100" + number,
+            "localhost:200" + number),
+        OperatorStatus.newBuilder()
+            .setDetailsJson("{\"sync\":{\"unindexed_entry_count\":" + unindexedEntryCount + "}}")
+            .build(),
+        "");
+  }
+}
