@@ -1,13 +1,13 @@
 package io.kestrel.cli.operator;
 
 import io.kestrel.command.Amounts;
+import io.kestrel.command.CommandFailure;
 import io.kestrel.command.PublicKeyConverter;
 import io.kestrel.paymentfiles.migration.BankMigrateCommand;
 import io.kestrel.protocol.api.ListRegistry;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.crypto.PublicKey;
-import io.kestrel.command.CommandFailure;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -94,7 +94,12 @@ final class Ordering {
 
     epochKeys = new EpochKeys(directory.getIdentityKey(), storage.epochKeys());
     clusterCoverage =
-        new ClusterCoverage(chains, directory, coverage::areAllBanksComplete, coverage::getFirstSkippedPosition, environment);
+        new ClusterCoverage(
+            chains,
+            directory,
+            coverage::areAllBanksComplete,
+            coverage::getFirstSkippedPosition,
+            environment);
     availability =
         new WriteAvailability(
             ledger,

@@ -36,7 +36,8 @@ final class AttestationQueries {
   private @Nullable Attestation lastAttestation;
   private long nextQueryNanos = Long.MIN_VALUE;
 
-  AttestationQueries(PublicKey identityKey, LongSupplier firstSkippedPosition, Environment environment) {
+  AttestationQueries(
+      PublicKey identityKey, LongSupplier firstSkippedPosition, Environment environment) {
     this.firstSkippedPosition = firstSkippedPosition;
     this.identityKey = identityKey;
     this.environment = environment;

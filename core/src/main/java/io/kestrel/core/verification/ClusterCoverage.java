@@ -28,7 +28,8 @@ public final class ClusterCoverage {
     this.chains = chains;
     this.directory = directory;
     this.isOwnIndexComplete = isOwnIndexComplete;
-    this.queries = new AttestationQueries(directory.getIdentityKey(), firstSkippedPosition, environment);
+    this.queries =
+        new AttestationQueries(directory.getIdentityKey(), firstSkippedPosition, environment);
     this.scheduler = environment.scheduler();
   }
 

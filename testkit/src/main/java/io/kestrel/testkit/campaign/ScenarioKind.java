@@ -15,6 +15,7 @@ public enum ScenarioKind {
   ARCHIVE,
   RUNS,
   MOVES,
+  COMBINED,
   /** {@link #MIXED} with reservations, groups, returns and freezes in its traffic. */
   SETTLEMENT;
 
@@ -36,6 +37,7 @@ public enum ScenarioKind {
       case HANDOVER -> new HandoverScenario(seed);
       case ARCHIVE -> new ArchiveScenario(seed);
       case MOVES -> new BankMoveScenario(seed);
+      case COMBINED -> new CombinedScenario(seed);
       case RUNS -> new IdRunScenario(seed);
     };
   }

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.core.sync.StateSync;
-import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.Signature;
+import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.transfer.Generations;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.RequestHeader;
@@ -100,7 +100,8 @@ class VoidRequestTest {
   }
 
   private void moveBank() {
-    var _ = simulation.await("the move", simulation.getOperator().moveBank(BANK_ID, NEW_HOME), TIMEOUT);
+    var _ =
+        simulation.await("the move", simulation.getOperator().moveBank(BANK_ID, NEW_HOME), TIMEOUT);
     simulation.runUntilVotersAreCurrent(TIMEOUT);
   }
 
@@ -113,7 +114,8 @@ class VoidRequestTest {
         batch -> {
           BatchEditor editor = new BatchEditor(batch);
           RequestHeader header =
-              new RequestHeader(NEW_HOME,
+              new RequestHeader(
+                  NEW_HOME,
                   BANK_ID,
                   0,
                   editor.timestampMillis + 10_000,

@@ -96,6 +96,17 @@ class CampaignTest {
   }
 
   @Test
+  void regionsThatReturnBySnapshotsRecordEachKeyOnce() {
+    Campaign.Result result = Campaign.runSeeds(ScenarioKind.COMBINED, 1, 8, _ -> {});
+
+    assertThat(result.failureBySeed())
+        .as("replay with: kestrel simulate --scenario combined --seeds 1 --first-seed SEED")
+        .isEmpty();
+    assertThat(result.seedCountByEvent())
+        .containsKeys("snapshot_installed", "result_duplicate_alternate_id", "result_migrated");
+  }
+
+  @Test
   void archivesLoseNothingUnderFaults() {
     Campaign.Result result = Campaign.runSeeds(ScenarioKind.ARCHIVE, 1, 20, _ -> {});
 

@@ -71,7 +71,8 @@ class RequestAttestationsTest {
     return new RequestAttestations(
         new CheckerSelection(
             harness.chains, directory, ReplicaSettings.createDefault(0, List.of()), workers),
-        new ClusterCoverage(harness.chains, directory, () -> true, () -> Long.MAX_VALUE, environment),
+        new ClusterCoverage(
+            harness.chains, directory, () -> true, () -> Long.MAX_VALUE, environment),
         directory,
         () -> 0,
         environment);

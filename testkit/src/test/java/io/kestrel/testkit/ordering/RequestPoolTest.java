@@ -513,7 +513,11 @@ class RequestPoolTest {
                 directory,
                 coverage,
                 new ClusterCoverage(
-                    harness.chains, directory, coverage::areAllBanksComplete, coverage::getFirstSkippedPosition, environment),
+                    harness.chains,
+                    directory,
+                    coverage::areAllBanksComplete,
+                    coverage::getFirstSkippedPosition,
+                    environment),
                 () -> 0,
                 settings,
                 scheduler),

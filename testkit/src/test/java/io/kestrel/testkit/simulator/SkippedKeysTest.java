@@ -2,19 +2,14 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
-import io.kestrel.client.Verified;
 import io.kestrel.protocol.entry.EntryKeys;
-import io.kestrel.protocol.transfer.Action;
-import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -49,7 +44,8 @@ class SkippedKeysTest extends MembershipScenario {
   @Test
   void bankThatMovedBeforeTheGapPaysAfterAnotherMove() {
     int earlierBankId = SimulatedBanks.getFirstBankId(SINGAPORE);
-    simulation.await("a move", simulation.getOperator().moveBank(earlierBankId, SAO_PAULO), TIMEOUT);
+    simulation.await(
+        "a move", simulation.getOperator().moveBank(earlierBankId, SAO_PAULO), TIMEOUT);
     simulation.runUntilVotersAreCurrent(TIMEOUT);
     returnBySnapshot(cutInboundLinks());
 
@@ -58,7 +54,9 @@ class SkippedKeysTest extends MembershipScenario {
 
     assertThat(
             simulation.await(
-                "an outcome", simulation.getBanks().submitNew(earlierBankId), Duration.ofSeconds(5)))
+                "an outcome",
+                simulation.getBanks().submitNew(earlierBankId),
+                Duration.ofSeconds(5)))
         .isInstanceOf(Outcome.Saved.class);
   }
 
@@ -76,9 +74,7 @@ class SkippedKeysTest extends MembershipScenario {
   private Cancellable cutInboundLinks() {
     return simulation
         .getLinks()
-        .cutLinks(
-            (from, to) ->
-                !from.region().equals(REGION) && to.region().equals(REGION));
+        .cutLinks((from, to) -> !from.region().equals(REGION) && to.region().equals(REGION));
   }
 
   /** Submits once, without a client that would resend. */
