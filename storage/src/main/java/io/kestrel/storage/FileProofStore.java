@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import io.kestrel.protocol.receipt.ProvenRange;
+import java.util.function.Function;
 
 /**
  * Configuration proofs in one append-only file, in any order. A second file lists the locations of
@@ -29,6 +31,7 @@ final class FileProofStore implements ConfigurationProofStore, AutoCloseable {
   static final String PROOF_FILE_NAME = "proofs";
   static final String LOCATION_FILE_NAME = "locations";
   private static final String ADDITION_FILE_NAME = "additions";
+  private static final String TOPOLOGY_FILE_NAME = "topology";
   private static final int VERSION = 1;
   static final int MAX_PROOF_BYTES = 1 << 20;
   private static final long ABSENT = -1;
@@ -132,12 +135,7 @@ final class FileProofStore implements ConfigurationProofStore, AutoCloseable {
 
   @Override
   public void addAdditionProof(Certified<AdditionStatement> proof) {
-    synchronized (additionLock) {
-      try (RecordFile file = new RecordFile(directory, ADDITION_FILE_NAME, _ -> {})) {
-        file.append(proof);
-      }
-      directory.sync();
-    }
+    appendRecord(ADDITION_FILE_NAME, proof);
   }
 
   @Override
@@ -148,13 +146,39 @@ final class FileProofStore implements ConfigurationProofStore, AutoCloseable {
   }
 
   static List<Certified<AdditionStatement>> readAdditionProofs(Directory directory) {
-    List<Certified<AdditionStatement>> proofs = new ArrayList<>();
-    byte[] content = directory.readFile(ADDITION_FILE_NAME);
-    if (content != null) {
-      RecordFile.visitRecords(
-          content, reader -> proofs.add(Certified.decode(reader, AdditionStatement::decode)));
+    return readRecords(
+        directory, ADDITION_FILE_NAME, reader -> Certified.decode(reader, AdditionStatement::decode));
+  }
+
+  @Override
+  public void addTopologyEntry(ProvenRange range) {
+    appendRecord(TOPOLOGY_FILE_NAME, range);
+  }
+
+  @Override
+  public List<ProvenRange> readTopologyEntries() {
+    synchronized (additionLock) {
+      return readRecords(directory, TOPOLOGY_FILE_NAME, ProvenRange::decode);
     }
-    return proofs;
+  }
+
+  private void appendRecord(String fileName, Encodable record) {
+    synchronized (additionLock) {
+      try (RecordFile file = new RecordFile(directory, fileName, _ -> {})) {
+        file.append(record);
+      }
+      directory.sync();
+    }
+  }
+
+  private static <T> List<T> readRecords(
+      Directory directory, String fileName, Function<ByteReader, T> decoder) {
+    List<T> records = new ArrayList<>();
+    byte[] content = directory.readFile(fileName);
+    if (content != null) {
+      RecordFile.visitRecords(content, reader -> records.add(decoder.apply(reader)));
+    }
+    return records;
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.receipt.AdditionStatement;
 import io.kestrel.protocol.receipt.Certified;
 import java.util.List;
+import io.kestrel.protocol.receipt.ProvenRange;
 
 /** Every configuration proof of every cluster, kept permanently. Thread-safe. */
 public interface ConfigurationProofStore {
@@ -32,6 +33,12 @@ public interface ConfigurationProofStore {
 
   /** Returns the stored proofs of additions, up to the first damaged one. Blocks. */
   List<Certified<AdditionStatement>> readAdditionProofs();
+
+  /** Stores a verified topology entry, whose proof ends with its segment, durably. Blocks. */
+  void addTopologyEntry(ProvenRange range);
+
+  /** Returns the stored topology entries, oldest first, up to the first damaged one. Blocks. */
+  List<ProvenRange> readTopologyEntries();
 
   /** Makes all earlier additions durable. Blocks; called by a worker. */
   void flush();

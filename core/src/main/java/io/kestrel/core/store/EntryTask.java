@@ -38,6 +38,9 @@ public final class EntryTask<T> {
   public interface Loader {
     /** Calls {@link #repeatTask} while a range is missing, and then {@code onFinished}. */
     void completeTask(EntryTask<?> task, Runnable onFinished);
+
+    /** Returns a page of one entry that the replica keeps for ever, or null. Thread-safe. */
+    @Nullable Page findPermanentPage(long position);
   }
 
   /** Entries whose range proof in the tree of {@code treeSize} has been verified. */
@@ -133,14 +136,18 @@ public final class EntryTask<T> {
     } else {
       pagesByStart.put(page.start(), page.entries());
       pagesBytes += page.estimateHeapBytes();
-      page.proof()
-          .forEachOuterNode(
-              page.treeSize(),
-              page.start(),
-              page.entries().size(),
-              (level, index, node) -> nodes.put(new NodeId(level, index), node));
+      addOuterNodes(page);
     }
     return runAttempt();
+  }
+
+  private void addOuterNodes(Page page) {
+    page.proof()
+        .forEachOuterNode(
+            page.treeSize(),
+            page.start(),
+            page.entries().size(),
+            (level, index, node) -> nodes.put(new NodeId(level, index), node));
   }
 
   private EntryTask<T> runAttempt() {
@@ -163,6 +170,11 @@ public final class EntryTask<T> {
         entries.add(page.getValue().get((int) (position - page.getKey())));
         sizeBytes += entries.getLast().length;
       }
+    }
+    Page permanent = entries.isEmpty() ? loader.findPermanentPage(range.start()) : null;
+    if (permanent != null) {
+      addOuterNodes(permanent);
+      return permanent.entries();
     }
     if (!entries.isEmpty() || hasFetchFailed) {
       return entries;

@@ -50,6 +50,7 @@ public final class ArchiveSync {
   private final HistoryPruner pruner;
   private final RootBackfill roots;
   private final BalanceIndexBackfill balances;
+  private final TopologyEntries topologyEntries;
 
   /** Covers what this disk holds below the floor, once this replica has left. */
   private @Nullable PrefixReadBack expiredDataReadBack;
@@ -72,10 +73,11 @@ public final class ArchiveSync {
     balances = new BalanceIndexBackfill(context, local::countMissingEntries);
     ArchiveFetcher fetcher =
         new ArchiveFetcher(context, reader, monitor, Topic.SYNC, CALL_READ_TIMEOUT_NANOS);
+    topologyEntries = new TopologyEntries(context, fetcher);
     context
         .storage()
         .entries()
-        .setPageLoader(new PageLoader(fetcher, context.environment().workers()));
+        .setPageLoader(new PageLoader(fetcher, topologyEntries, context.environment().workers()));
   }
 
   /** Called before the backfill reads the missing ranges. */
@@ -98,8 +100,10 @@ public final class ArchiveSync {
     }
     pruner.pinNextRoots();
     roots.startNextStep(pruner.getPinnedSize());
+    topologyEntries.startNextStep(roots.getVerifiedSize());
     if (monitor.getProblem().isEmpty()) {
-      pruner.deleteNextObject(roots::getVerifiedSize);
+      pruner.deleteNextObject(
+          () -> Math.min(roots.getVerifiedSize(), topologyEntries.getDeletableSize()));
     }
     if (roots.isComplete()) {
       balances.startNextSteps();
@@ -174,6 +178,10 @@ public final class ArchiveSync {
 
   /** Returns the blocking read of the archive that answers {@code request}, or null if none can. */
   public @Nullable Supplier<SyncResponse> prepareArchiveRead(SyncRequest request) {
+    SyncResponse topologyEntry = topologyEntries.findResponse(request);
+    if (topologyEntry != null) {
+      return () -> topologyEntry;
+    }
     return monitor.mayServeReads() ? reader.prepareResponse(request) : null;
   }
 

@@ -20,6 +20,7 @@ final class PageLoader implements EntryTask.Loader {
   private static final int MAX_CACHED_BYTES = 16 << 20;
 
   private final ArchiveFetcher fetcher;
+  private final TopologyEntries topologyEntries;
   private final Workers workers;
 
   /** Each client's quota and the request pool bound this. */
@@ -33,7 +34,8 @@ final class PageLoader implements EntryTask.Loader {
   private long cachedBytes;
   private int runningTaskCount;
 
-  PageLoader(ArchiveFetcher fetcher, Workers workers) {
+  PageLoader(ArchiveFetcher fetcher, TopologyEntries topologyEntries, Workers workers) {
+    this.topologyEntries = topologyEntries;
     this.fetcher = fetcher;
     this.workers = workers;
   }
@@ -42,6 +44,11 @@ final class PageLoader implements EntryTask.Loader {
   public void completeTask(EntryTask<?> task, Runnable onFinished) {
     waitingTasks.add(() -> continueTask(task, onFinished));
     startNextTask();
+  }
+
+  @Override
+  public EntryTask.@Nullable Page findPermanentPage(long position) {
+    return topologyEntries.findPage(position);
   }
 
   private void startNextTask() {
