@@ -221,6 +221,25 @@ class ReadTest extends ScriptedTestBase {
   }
 
   @Test
+  void newConnectionNamesTheLostQuorumOfItsOnlyRegion() {
+    network = createNetwork(4);
+    getHome().loseQuorum();
+    getHome().getVoters().subList(2, 4).forEach(ScriptedReplica::crash);
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      voter.overrideCalls(
+          call -> call.hasConfirmProgress() ? createFailure(ErrorCode.BEHIND) : null);
+    }
+
+    var balance = openBank(createBuilder()).getBalance(1);
+
+    assertFails(balance, ErrorCode.DEADLINE_EXCEEDED);
+    assertThat(balance)
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withMessageContainingAll("0 of 4 voters", "no quorum");
+  }
+
+  @Test
   void neverReadsBackwardAfterRestart(@TempDir Path directory) {
     network = createNetwork(4);
     recordTransfers(3);

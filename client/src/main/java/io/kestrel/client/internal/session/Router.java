@@ -325,6 +325,14 @@ public final class Router {
         : "no verified region is named " + regionName;
   }
 
+  /** Returns why no region can certify a read, or null if one can or may soon. */
+  public @Nullable Failure findReadOutage() {
+    ClusterSession session = findReadSession();
+    return session != null && session.isUnavailable() && !session.isReadable()
+        ? session.describeOutage()
+        : null;
+  }
+
   /** Fetches any new configurations of a verified cluster from the open sessions. */
   public void refreshConfiguration(int clusterId) {
     configurationFollower.fetchProofs(clusterId, () -> listProofSources(clusterId));
