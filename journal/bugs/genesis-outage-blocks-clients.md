@@ -14,6 +14,8 @@ The search for siblings found four more faults:
 - The client followed at most 16 additions. It now follows each one that the entries list, within the same 32 s.
 - After a recovery, the old network's topology entries are provable under the new network's checkpoints. One liar could pass them off as changes of the new network. The SDK and receipt files now ignore entries of the recovered prefix.
 
+`receipt verify` also named such a region as the signer of its own addition. It now names the endorsers.
+
 **Cost.** Such a client's receipt files hold endorsements, and name added signers by their cluster ID.
 
-**Test.** `HomeSearchTest`: `paysAndExportsInAnAddedRegionWhileEveryKnownRegionIsUnavailable` and the three tests after it.
+**Test.** `HomeSearchTest`: `paysAndExportsInAnAddedRegionWhileEveryKnownRegionIsUnavailable` and the three tests after it; `ReceiptExportTest`.

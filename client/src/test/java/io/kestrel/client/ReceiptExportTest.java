@@ -3,12 +3,21 @@ package io.kestrel.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import io.kestrel.client.scripted.ScriptedCluster;
+import io.kestrel.client.scripted.ScriptedNetwork;
+import io.kestrel.client.scripted.ScriptedReplica;
 import io.kestrel.client.state.MembershipArchive;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.ConfigurationProof;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.PinList;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.receipt.FrameBytes;
+import io.kestrel.protocol.receipt.Issuer;
+import io.kestrel.protocol.receipt.ProvenRange;
+import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.receipt.ReceiptFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,6 +48,45 @@ class ReceiptExportTest extends ScriptedTestBase {
         assertThat(file.receipt().range().entries()).containsExactly(receipt.getEntryBytes());
       }
     }
+  }
+
+  @Test
+  void namesNoRegionAsTheSignerOfItsOwnAddition() {
+    network = createNetwork(4);
+    String seed = network.addCluster("added").getVoters().get(0).getMember().apiAddress();
+    getHome().getVoters().forEach(ScriptedReplica::crash);
+    BankClient bank =
+        openBank(
+            RegionConnection.builder(network.getGenesis(), "added").seedAddresses(List.of(seed)));
+    TransferReceipt receipt = assertSaved(bank.submit(createTransfer(1)), Duration.ofSeconds(5));
+
+    Issuer issuer =
+        await(bank.exportReceipt(receipt))
+            .verify(network.getSigningContext(), network.getGenesis());
+
+    assertThat(issuer.regionName()).isEqualTo("added");
+    assertThat(issuer.listAdditionSigners()).containsExactly("region-0");
+  }
+
+  @Test
+  void rejectsAnAdditionFromBeforeARecovery() {
+    network =
+        new ScriptedNetwork(
+            scheduler, /* hasOnlyMigratedBanks= */ true, index -> "replica-" + index + ":7000", 4);
+    ScriptedCluster added = network.addCluster("added");
+    network.recoverNetwork();
+    Hash networkId = network.getGenesis().getNetworkId();
+    ReceiptFile addition = new ReceiptFile(networkId, proveFirstEntry(getHome()), List.of());
+    ReceiptFile file = new ReceiptFile(networkId, proveFirstEntry(added), List.of(), addition);
+
+    assertThatThrownBy(() -> file.verify(network.getSigningContext(), network.getGenesis()))
+        .isInstanceOf(VerificationException.class)
+        .hasMessageContaining("whose addition the file proves");
+  }
+
+  private Receipt proveFirstEntry(ScriptedCluster signer) {
+    ByteString range = network.proveEntries(signer, 1, 0, 0, List.of(0L)).getRanges(0).getRange();
+    return new Receipt(signer.certifyCheckpoint(1), FrameBytes.decode(range, ProvenRange::decode));
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.receipt.AdditionStatement;
 import io.kestrel.protocol.receipt.Certified;
+import io.kestrel.protocol.receipt.ProvenRange;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
 import io.kestrel.storage.disk.Frames;
@@ -19,9 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import io.kestrel.protocol.receipt.ProvenRange;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Configuration proofs in one append-only file, in any order. A second file lists the locations of
@@ -147,7 +147,9 @@ final class FileProofStore implements ConfigurationProofStore, AutoCloseable {
 
   static List<Certified<AdditionStatement>> readAdditionProofs(Directory directory) {
     return readRecords(
-        directory, ADDITION_FILE_NAME, reader -> Certified.decode(reader, AdditionStatement::decode));
+        directory,
+        ADDITION_FILE_NAME,
+        reader -> Certified.decode(reader, AdditionStatement::decode));
   }
 
   @Override

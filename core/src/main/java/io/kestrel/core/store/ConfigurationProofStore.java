@@ -4,8 +4,8 @@ import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.receipt.AdditionStatement;
 import io.kestrel.protocol.receipt.Certified;
-import java.util.List;
 import io.kestrel.protocol.receipt.ProvenRange;
+import java.util.List;
 
 /** Every configuration proof of every cluster, kept permanently. Thread-safe. */
 public interface ConfigurationProofStore {

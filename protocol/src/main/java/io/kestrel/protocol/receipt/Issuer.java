@@ -60,7 +60,10 @@ public record Issuer(String regionName, Configuration configuration, @Nullable I
           genesis.getConfigurations().get(clusterId),
           null);
     }
-    Issuer addedBy = addition == null ? null : additionVerifier.apply(addition);
+    Issuer signer = addition == null ? null : additionVerifier.apply(addition);
+    // With endorsements, a region signs the entry of its own addition, and rests on its endorsers.
+    Issuer addedBy =
+        signer != null && signer.configuration.clusterId() == clusterId ? signer.addedBy : signer;
     return Optional.ofNullable(addition)
         .filter(file -> genesis.isOwnPosition(file.receipt().range().firstPosition()))
         .flatMap(file -> file.receipt().findAddition(clusterId))

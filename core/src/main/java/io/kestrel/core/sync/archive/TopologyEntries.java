@@ -9,6 +9,7 @@ import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.ledger.NetworkEpoch;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.merkle.MerkleProof;
+import io.kestrel.protocol.merkle.MissingNodeException;
 import io.kestrel.protocol.receipt.ProvenRange;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +18,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import io.kestrel.protocol.merkle.MissingNodeException;
 
 /**
  * Keeps each topology entry below the retention floor on this disk, with its proof in the tree that
@@ -70,7 +70,9 @@ final class TopologyEntries {
         .orElse(verifiedSize);
   }
 
-  /** Keeps the next entry below {@code rootsVerifiedSize}, which falls if a root may be replaced. */
+  /**
+   * Keeps the next entry below {@code rootsVerifiedSize}, which falls if a root may be replaced.
+   */
   void startNextStep(long rootsVerifiedSize) {
     if (rootsVerifiedSize < verifiedSize) {
       rootResetCount++;
