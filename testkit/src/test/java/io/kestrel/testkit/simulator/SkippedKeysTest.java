@@ -2,14 +2,19 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
+import io.kestrel.client.Verified;
 import io.kestrel.protocol.entry.EntryKeys;
+import io.kestrel.protocol.transfer.Action;
+import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
@@ -42,10 +47,35 @@ class SkippedKeysTest extends MembershipScenario {
   }
 
   @Test
+  void settlementsAfterTheGapNeedNoBackfill() {
+    returnBySnapshot(cutInboundLinks());
+    Transfer payment = new Transfer(TX_ID, 0, BANK_ID, 10, "EUR", new byte[0]);
+    long position = submitUntilSaved(0, payment).getPosition();
+    long reservationPosition = openReservation(Duration.ofMinutes(10));
+    simulation.runUntilVotersAreCurrent(TIMEOUT);
+    BankClient payee = simulation.getBanks().getClient(BANK_ID);
+
+    assertThat(awaitRead(payee.getReturnStatus(position)).getReturnableAmount()).isEqualTo(10);
+    assertThat(awaitRead(payee.getReservationStatus(reservationPosition)).end()).isEmpty();
+    assertThat(awaitRead(payee.findIncomingPayment(0, TX_ID))).isPresent();
+  }
+
+  @Test
+  void skippedEndOfAReservationIsNotReportedAbsent() {
+    long position = openReservation(Duration.ofSeconds(10));
+    simulation.runUntilVotersAreCurrent(TIMEOUT);
+    returnBySnapshot(cutInboundLinks());
+
+    CompletableFuture<?> read = simulation.getBanks().getClient(BANK_ID).getReservationStatus(position);
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(read).isNotDone();
+  }
+
+  @Test
   void bankThatMovedBeforeTheGapPaysAfterAnotherMove() {
     int earlierBankId = SimulatedBanks.getFirstBankId(SINGAPORE);
-    simulation.await(
-        "a move", simulation.getOperator().moveBank(earlierBankId, SAO_PAULO), TIMEOUT);
+    simulation.await("a move", simulation.getOperator().moveBank(earlierBankId, SAO_PAULO), TIMEOUT);
     simulation.runUntilVotersAreCurrent(TIMEOUT);
     returnBySnapshot(cutInboundLinks());
 
@@ -54,10 +84,24 @@ class SkippedKeysTest extends MembershipScenario {
 
     assertThat(
             simulation.await(
-                "an outcome",
-                simulation.getBanks().submitNew(earlierBankId),
-                Duration.ofSeconds(5)))
+                "an outcome", simulation.getBanks().submitNew(earlierBankId), Duration.ofSeconds(5)))
         .isInstanceOf(Outcome.Saved.class);
+  }
+
+  private long openReservation(Duration lifetime) {
+    long nowMillis = saveTransfer(FRANKFURT).getEntry().origin().timestampMillis();
+    Transfer reservation =
+        new Transfer(new UUID(2, 2), SettlementTraffic.getAccount(0, 0), SettlementTraffic.getAccount(BANK_ID, 0), 10, "EUR", new byte[0])
+            .withAction(new Action.Reservation(nowMillis + lifetime.toMillis()));
+    simulation.getBanks().recordSigned(reservation);
+    return PaymentScenario.assertSaved(
+        simulation.await(
+            "the reservation", simulation.getBanks().getClient(0).submit(reservation), TIMEOUT),
+        ResultCode.RESERVED);
+  }
+
+  private <T> T awaitRead(CompletableFuture<Verified<T>> read) {
+    return simulation.await("the read", read, Duration.ofSeconds(5)).value();
   }
 
   private void returnBySnapshot(Cancellable fault) {
@@ -74,7 +118,9 @@ class SkippedKeysTest extends MembershipScenario {
   private Cancellable cutInboundLinks() {
     return simulation
         .getLinks()
-        .cutLinks((from, to) -> !from.region().equals(REGION) && to.region().equals(REGION));
+        .cutLinks(
+            (from, to) ->
+                !from.region().equals(REGION) && to.region().equals(REGION));
   }
 
   /** Submits once, without a client that would resend. */

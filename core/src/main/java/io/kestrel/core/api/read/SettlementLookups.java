@@ -97,6 +97,7 @@ public record SettlementLookups(
       }
       findPosition(
           TransferKey.createReservationEndKey(namedPosition),
+          coverage.isCompleteAfter(namedPosition),
           position -> reply(isInPrefix(position) ? position : Entry.NO_POSITION));
     }
 
@@ -127,6 +128,7 @@ public record SettlementLookups(
       int returnIndex = minCount + Math.min(minCount, (maxCount - minCount) / 2);
       findPosition(
           TransferKey.createReturnKey(bankId, namedPosition, returnIndex),
+          coverage.isCompleteAfter(namedPosition) || coverage.isComplete(bankId),
           position -> {
             if (isInPrefix(position)) {
               searchReturns(bankId, returnIndex + 1, maxCount, position);
@@ -147,6 +149,7 @@ public record SettlementLookups(
               : Entry.NO_POSITION;
       findPosition(
           TransferKey.create(terms.submitterBankId(), terms.id()),
+          coverage.isComplete(terms.submitterBankId()),
           position -> {
             if (TransferIdIndex.isAbsent(position)) {
               reply(absentAnswer);
@@ -208,6 +211,7 @@ public record SettlementLookups(
       }
       findPosition(
           TransferKey.create(payment.payerBankId(), payment.key()),
+          coverage.isComplete(payment.payerBankId()),
           position ->
               steps.runOnWorker(
                   call,
@@ -233,16 +237,19 @@ public record SettlementLookups(
       return TransferIdIndex.hasPosition(position) && position < ledgerSize;
     }
 
-    /** Passes on the position of {@code key}, or {@link TransferIdIndex#ABSENT}. */
-    private void findPosition(TransferKey key, LongConsumer onFound) {
-
-      requireIndexed(coverage.isComplete(key.bankId()));
+    /**
+     * Passes on the position of {@code key}, or {@link TransferIdIndex#ABSENT}.
+     *
+     * @param isAbsenceCertain whether the index covers every entry that can record {@code key}
+     */
+    private void findPosition(TransferKey key, boolean isAbsenceCertain, LongConsumer onFound) {
+      requireIndexed(coverage.isOwnClusterComplete());
       List<TransferKey> keys = List.of(key);
       Consumer<long[]> finish =
           positions -> {
             requireIndexed(
                 TransferIdIndex.hasPosition(positions[0])
-                    || TransferIdIndex.isAbsent(positions[0]));
+                    || (isAbsenceCertain && TransferIdIndex.isAbsent(positions[0])));
             onFound.accept(positions[0]);
           };
       steps.runOnWorker(
