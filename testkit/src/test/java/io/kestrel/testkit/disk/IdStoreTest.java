@@ -25,6 +25,7 @@ import io.kestrel.storage.index.OfflineIndexer;
 import io.kestrel.storage.index.RunLayout;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -80,6 +81,30 @@ class IdStoreTest {
       runMaintenance(storage.idIndex());
       assertLookups(storage.idIndex(), size + 2_500);
     }
+  }
+
+  /** Release 0.4.0 could record a key twice, and such a ledger must keep running. */
+  @Test
+  void indexesALedgerThatRepeatsKeys() {
+    ReplicaStorage storage = createLedger(new StorageHarness(1));
+    List<IdRun> offline = new ArrayList<>();
+    try (OfflineIndexer indexer =
+        new OfflineIndexer(
+            new SimulatedDisk().getRoot(),
+            SimulatedStorage.SETTINGS.runLayout(),
+            Long.MAX_VALUE,
+            offline::add)) {
+      appendEntries(indexer, 0, ENTRY_COUNT);
+      for (int count = 0; count < 40; count++) {
+        appendEntries(indexer, 0, 20);
+        appendEntries(storage.createEntrySink(), 0, 20);
+      }
+    }
+    runMaintenance(storage.idIndex());
+
+    assertThat(offline).containsAll(storage.idIndex().listLocalRuns());
+    assertThat(Arrays.stream(storage.idIndex().findPositions(createKeys(0, ENTRY_COUNT))))
+        .allMatch(TransferIdIndex::hasPosition);
   }
 
   @Test

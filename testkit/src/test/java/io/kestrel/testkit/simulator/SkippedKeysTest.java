@@ -6,10 +6,10 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Verified;
 import io.kestrel.protocol.entry.EntryKeys;
-import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
 import java.util.List;
@@ -66,7 +66,8 @@ class SkippedKeysTest extends MembershipScenario {
     simulation.runUntilVotersAreCurrent(TIMEOUT);
     returnBySnapshot(cutInboundLinks());
 
-    CompletableFuture<?> read = simulation.getBanks().getClient(BANK_ID).getReservationStatus(position);
+    CompletableFuture<?> read =
+        simulation.getBanks().getClient(BANK_ID).getReservationStatus(position);
     simulation.runFor(Duration.ofSeconds(3));
 
     assertThat(read).isNotDone();
@@ -75,7 +76,8 @@ class SkippedKeysTest extends MembershipScenario {
   @Test
   void bankThatMovedBeforeTheGapPaysAfterAnotherMove() {
     int earlierBankId = SimulatedBanks.getFirstBankId(SINGAPORE);
-    simulation.await("a move", simulation.getOperator().moveBank(earlierBankId, SAO_PAULO), TIMEOUT);
+    simulation.await(
+        "a move", simulation.getOperator().moveBank(earlierBankId, SAO_PAULO), TIMEOUT);
     simulation.runUntilVotersAreCurrent(TIMEOUT);
     returnBySnapshot(cutInboundLinks());
 
@@ -84,14 +86,22 @@ class SkippedKeysTest extends MembershipScenario {
 
     assertThat(
             simulation.await(
-                "an outcome", simulation.getBanks().submitNew(earlierBankId), Duration.ofSeconds(5)))
+                "an outcome",
+                simulation.getBanks().submitNew(earlierBankId),
+                Duration.ofSeconds(5)))
         .isInstanceOf(Outcome.Saved.class);
   }
 
   private long openReservation(Duration lifetime) {
     long nowMillis = saveTransfer(FRANKFURT).getEntry().origin().timestampMillis();
     Transfer reservation =
-        new Transfer(new UUID(2, 2), SettlementTraffic.getAccount(0, 0), SettlementTraffic.getAccount(BANK_ID, 0), 10, "EUR", new byte[0])
+        new Transfer(
+                new UUID(2, 2),
+                SettlementTraffic.getAccount(0, 0),
+                SettlementTraffic.getAccount(BANK_ID, 0),
+                10,
+                "EUR",
+                new byte[0])
             .withAction(new Action.Reservation(nowMillis + lifetime.toMillis()));
     simulation.getBanks().recordSigned(reservation);
     return PaymentScenario.assertSaved(
@@ -118,9 +128,7 @@ class SkippedKeysTest extends MembershipScenario {
   private Cancellable cutInboundLinks() {
     return simulation
         .getLinks()
-        .cutLinks(
-            (from, to) ->
-                !from.region().equals(REGION) && to.region().equals(REGION));
+        .cutLinks((from, to) -> !from.region().equals(REGION) && to.region().equals(REGION));
   }
 
   /** Submits once, without a client that would resend. */
