@@ -68,7 +68,14 @@ public final class Call {
 
   /** Runs {@code work} on a worker, in the turn of the call's quota. */
   public void submitTask(Supplier<WorkerQueue.Result> work) {
-    getQuota().workerQueue.addTask(outbox, work);
+    getQuota().workerQueue.addTask(outbox, work, this::failArchiveWait);
+  }
+
+  private void failArchiveWait() {
+    fail(
+        Failures.create(
+            ErrorCode.OVERLOADED,
+            "the call has waited too long behind other reads of the archive; repeat it later"));
   }
 
   /** Records that the {@link WorkerQueue} has counted this much of the answer. */

@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands one principal's tasks to the workers, a batch at a time. The workers' queue thus serves the
@@ -26,13 +27,16 @@ public final class WorkerQueue {
 
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** By then a client has given the call up, or has repeated it. */
+  private static final long MAX_ARCHIVE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** What a task has built, and the step that sends it on the replica thread. */
   public record Result(int sizeBytes, Runnable delivery) {}
 
-  private record Task(Outbox outbox, Supplier<Result> work) {}
+  private record Task(Outbox outbox, Supplier<Result> work, @Nullable Runnable onArchiveTimeout) {}
 
   /** Waits apart from the batches, so that an archive delays no other task. */
-  private record ArchiveTask(Outbox outbox, EntryTask<Result> task) {}
+  private record ArchiveTask(Task origin, EntryTask<Result> task, long deadlineNanos) {}
 
   private final Environment environment;
   private final int maxBatchCount;
@@ -51,7 +55,16 @@ public final class WorkerQueue {
 
   /** Runs {@code work} once {@code outbox} can take its answer, and never if that closes first. */
   public void addTask(Outbox outbox, Supplier<Result> work) {
-    tasks.add(new Task(outbox, work));
+    addTask(new Task(outbox, work, null));
+  }
+
+  /** Does the same, but runs {@code onArchiveTimeout} instead if its turn at the archive is late. */
+  void addTask(Outbox outbox, Supplier<Result> work, Runnable onArchiveTimeout) {
+    addTask(new Task(outbox, work, onArchiveTimeout));
+  }
+
+  private void addTask(Task task) {
+    tasks.add(task);
     startBatch();
   }
 
@@ -75,7 +88,7 @@ public final class WorkerQueue {
       if (task.outbox().isWritable()) {
         batch.add(task);
       } else {
-        task.outbox().awaitWritable(() -> addTask(task.outbox(), task.work()));
+        task.outbox().awaitWritable(() -> addTask(task));
       }
     }
     if (!batch.isEmpty()) {
@@ -106,7 +119,8 @@ public final class WorkerQueue {
     for (int index = 0; index < results.size(); index++) {
       Result result = results.get(index).findResult();
       if (result == null) {
-        addArchiveTask(batch.get(index).outbox(), results.get(index));
+        long deadlineNanos = environment.scheduler().getMonotonicNanos() + MAX_ARCHIVE_WAIT_NANOS;
+        addArchiveTask(new ArchiveTask(batch.get(index), results.get(index), deadlineNanos));
       } else {
         deliverResult(result);
       }
@@ -124,16 +138,22 @@ public final class WorkerQueue {
     result.delivery().run();
   }
 
-  private void addArchiveTask(Outbox outbox, EntryTask<Result> task) {
-    archiveTasks.add(new ArchiveTask(outbox, task));
+  private void addArchiveTask(ArchiveTask task) {
+    archiveTasks.add(task);
     startArchiveTasks();
   }
 
   private void startArchiveTasks() {
     while (archiveTaskCount < MAX_ARCHIVE_TASK_COUNT && !archiveTasks.isEmpty()) {
       ArchiveTask next = archiveTasks.remove();
-      if (!next.outbox().isWritable()) {
-        next.outbox().awaitWritable(() -> addArchiveTask(next.outbox(), next.task()));
+      Outbox outbox = next.origin().outbox();
+      if (!outbox.isWritable()) {
+        outbox.awaitWritable(() -> addArchiveTask(next));
+        continue;
+      }
+      Runnable onTimeout = next.origin().onArchiveTimeout();
+      if (onTimeout != null && next.deadlineNanos() < environment.scheduler().getMonotonicNanos()) {
+        onTimeout.run();
         continue;
       }
       archiveTaskCount++;

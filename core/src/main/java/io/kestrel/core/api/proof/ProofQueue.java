@@ -19,6 +19,11 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.core.api.call.Failures;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Executed entries that wait for a certified checkpoint and a writable session. Everything that one
@@ -32,6 +37,14 @@ public final class ProofQueue {
 
   private static final int MAX_STEP_RANGE_COUNT = 2048;
 
+  private static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  /** By default, the SDK waits this long after a request has expired. */
+  private static final long EXPIRY_GRACE_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  /** The requests of one burst expire within this time of each other. */
+  private static final long NEWER_CALL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   /** What the queues of one session share. */
   public record Context(
       Outbox outbox, CheckpointCertifier certifier, EntryStore store, Scheduler scheduler) {}
@@ -41,7 +54,7 @@ public final class ProofQueue {
     void runStep(boolean isRecent, Supplier<WorkerQueue.Result> work);
   }
 
-  private record PendingRange(long callId, long start, long end) {}
+  private record PendingRange(long callId, long start, long end, long deadlineNanos) {}
 
   /** The frame for a prefix of the queue; {@code failure} concerns the range after that prefix. */
   private record ProvenPage(ProvenEntries entries, long entryCount, @Nullable Failure failure) {}
@@ -73,14 +86,19 @@ public final class ProofQueue {
 
   /** Adds an executed position, to be sent after {@link #resume}. Returns false if full. */
   public boolean add(long callId, long position) {
+    return add(callId, position, NO_DEADLINE);
+  }
+
+  /** Does the same for a call that may fail as expired after {@code deadlineNanos}. */
+  public boolean add(long callId, long position, long deadlineNanos) {
     PendingRange last = ranges.peekLast();
     if (last != null && last.callId() == callId && last.end() == position) {
       ranges.removeLast();
-      ranges.addLast(new PendingRange(callId, last.start(), position + 1));
+      ranges.addLast(new PendingRange(callId, last.start(), position + 1, deadlineNanos));
       return true;
     }
     return ranges.size() < MAX_RANGE_COUNT
-        && ranges.add(new PendingRange(callId, position, position + 1));
+        && ranges.add(new PendingRange(callId, position, position + 1, deadlineNanos));
   }
 
   public void resume() {
@@ -95,7 +113,12 @@ public final class ProofQueue {
     if (outbox.isClosed()) {
       return;
     }
+    failExpiredCalls();
     long ledgerSize = checkpoint.statement().size();
+    if (!startsBelow(ranges, ledgerSize)) {
+      continueDelivery();
+      return;
+    }
     long firstRecentPosition = store.getFirstRecentPosition();
     Deque<PendingRange> covered = new ArrayDeque<>();
     boolean recent = true;
@@ -114,6 +137,28 @@ public final class ProofQueue {
               pages.stream().mapToInt(page -> page.entries().getSerializedSize()).sum(),
               () -> sendPages(checkpoint.statement(), pages));
         });
+  }
+
+  /** Runs between steps, since a step's result refers to the head of the queue. */
+  private void failExpiredCalls() {
+    Set<Long> callIds = new LinkedHashSet<>();
+    while (!ranges.isEmpty() && isAbandoned(ranges.getFirst())) {
+      callIds.add(ranges.removeFirst().callId());
+    }
+    for (long callId : callIds) {
+      outbox.sendFailure(
+          callId,
+          Failures.create(
+              ErrorCode.EXPIRED,
+              "the request expired while its recorded IDs waited for the archive; look up its IDs"));
+    }
+  }
+
+  /** A client still uses the receipts of an expired request, so they yield only to newer ones. */
+  private boolean isAbandoned(PendingRange range) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    boolean delaysNewerCall = ranges.getLast().deadlineNanos() > nowNanos + NEWER_CALL_NANOS;
+    return range.deadlineNanos() < nowNanos - (delaysNewerCall ? 0 : EXPIRY_GRACE_NANOS);
   }
 
   /** Runs on any thread, and consumes {@code covered}. Only the last page can have a failure. */
@@ -194,7 +239,7 @@ public final class ProofQueue {
       PendingRange range = ranges.removeFirst();
       long start = range.start() + remainingCount;
       if (start < range.end()) {
-        ranges.addFirst(new PendingRange(range.callId(), start, range.end()));
+        ranges.addFirst(new PendingRange(range.callId(), start, range.end(), range.deadlineNanos()));
       }
       remainingCount -= range.end() - range.start();
     }

@@ -27,10 +27,14 @@ public final class ClientSession {
   public final ProofQueue newReceipts;
 
   /** The receipts of retries, which may need the disk and so must not delay the new ones. */
-  public final ProofQueue earlierReceipts;
+  private final ProofQueue earlierReceipts;
+
+  /** The receipts of retries below the retention floor, which must delay no others. */
+  private final ProofQueue archivedReceipts;
 
   public final ProofQueue feed;
 
+  private final EntryStore store;
   private int unauthenticatedTicks;
   private int elapsedTicks;
   private int intervalTicks;
@@ -43,6 +47,7 @@ public final class ClientSession {
       Environment environment) {
     this.outbox = outbox;
     this.credentials = credentials;
+    this.store = store;
     this.reads = new ReadQueue(outbox);
     Function<ProvenEntries, ServerFrame.Builder> receiptFrame =
         entries -> ServerFrame.newBuilder().setReceipts(entries);
@@ -75,11 +80,24 @@ public final class ClientSession {
         };
     this.newReceipts = new ProofQueue(context, receiptFrame, receiptProver);
     this.earlierReceipts = new ProofQueue(context, receiptFrame, chargedProver);
+    this.archivedReceipts = new ProofQueue(context, receiptFrame, chargedProver);
     this.feed = new ProofQueue(context, feedFrame, chargedProver);
   }
 
+  /** Queues the receipt of a retry, and returns false if its queue is full. */
+  public boolean addEarlierReceipt(long callId, long position, long archiveDeadlineNanos) {
+    return position < store.getRetentionFloor()
+        ? archivedReceipts.add(callId, position, archiveDeadlineNanos)
+        : earlierReceipts.add(callId, position);
+  }
+
+  public void resumeEarlierReceipts() {
+    earlierReceipts.resume();
+    archivedReceipts.resume();
+  }
+
   public int getUnsentRangeCount() {
-    return newReceipts.getRangeCount() + earlierReceipts.getRangeCount() + feed.getRangeCount();
+    return newReceipts.getRangeCount() + earlierReceipts.getRangeCount() + archivedReceipts.getRangeCount() + feed.getRangeCount();
   }
 
   public String getHolderName() {
@@ -133,7 +151,7 @@ public final class ClientSession {
 
   private void resumeQueues() {
     newReceipts.resume();
-    earlierReceipts.resume();
+    resumeEarlierReceipts();
     feed.resume();
     reads.resume();
   }

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
 
 /**
  * The open Submit calls. A call waits for each key of its transfers, not for its request, because a
@@ -51,6 +52,9 @@ public final class Submissions {
 
   /** A request that was certified before a suspension or revocation has executed by then. */
   private static final long UNAUTHORIZED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** A retry with a later expiry keeps its turn at the archive only for this long. */
+  private static final long MAX_ARCHIVE_WAIT_MILLIS = TimeUnit.SECONDS.toMillis(30);
 
   private final class Submission extends RequestKeyList implements SubmissionListener {
     final ClientSession session;
@@ -73,18 +77,27 @@ public final class Submissions {
 
     @Override
     public void onAccepted(Map<TransferKey, Long> positionsByKey) {
+      long lifetimeMillis = request.getHeader().expiryMillis() - state.getChainTimeMillis();
+      long deadlineNanos =
+          scheduler.getMonotonicNanos()
+              + TimeUnit.MILLISECONDS.toNanos(
+                  Math.clamp(lifetimeMillis, 0, MAX_ARCHIVE_WAIT_MILLIS));
       positionsByKey.forEach(
           (key, position) -> {
             if (removeWait(key, this)) {
-              queueReceipt(session.earlierReceipts, position);
+              queueReceipt(position, () -> session.addEarlierReceipt(callId, position, deadlineNanos));
             }
           });
-      session.earlierReceipts.resume();
+      session.resumeEarlierReceipts();
     }
 
-    void queueReceipt(ProofQueue queue, long position) {
+    void queueNewReceipt(long position) {
+      queueReceipt(position, () -> session.newReceipts.add(callId, position));
+    }
+
+    private void queueReceipt(long position, BooleanSupplier addToQueue) {
       // One entry usually answers both keys of a transfer.
-      if (position != lastQueuedPosition && !queue.add(callId, position)) {
+      if (position != lastQueuedPosition && !addToQueue.getAsBoolean()) {
         session.outbox.closeSlowConsumer();
       }
       lastQueuedPosition = position;
@@ -269,7 +282,7 @@ public final class Submissions {
       if (submission.getRowCount() == 0) {
         commitLatency.addDuration(scheduler.getMonotonicNanos() - submission.arrivalNanos);
       }
-      submission.queueReceipt(submission.session.newReceipts, position);
+      submission.queueNewReceipt(position);
       submission.session.newReceipts.resume();
     }
   }

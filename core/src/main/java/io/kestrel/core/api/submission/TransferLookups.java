@@ -30,6 +30,8 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import io.kestrel.core.api.proof.ProofPage;
+import io.kestrel.core.store.EntryTask;
 
 /**
  * Finds transfers by ID, and signs that the others are not recorded.
@@ -132,7 +134,7 @@ public final class TransferLookups {
             .toArray();
     steps.provePage(
         call,
-        page -> page.addPositions(call.getFrame().getCallId(), recorded),
+        page -> addRecorded(page, call.getFrame().getCallId(), recorded),
         entries ->
             call.reply(
                 ServerFrame.newBuilder()
@@ -141,6 +143,17 @@ public final class TransferLookups {
                             .setRecorded(entries)
                             .setAbsence(
                                 signAbsence(call.getFrame().getFindTransfers(), absentIds)))));
+  }
+
+  /** Ends the page early if it needs many reads of an archive. The other IDs stay undecided. */
+  private static void addRecorded(ProofPage page, long callId, long[] positions) {
+    try {
+      page.addPositions(callId, positions);
+    } catch (EntryTask.PageRequired exception) {
+      if (!EntryTask.hasFetchedManyPages()) {
+        throw exception;
+      }
+    }
   }
 
   private ByteString signAbsence(FindTransfers read, List<UUID> absentIds) {
