@@ -27,6 +27,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Regions move their history to archives, and back. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -132,15 +133,7 @@ class ArchiveTest extends ArchiveScenarioSteps {
     startSmallNetwork(4);
     var state = new MemoryStateStore();
     long oldSize = awaitResult(readLedgerHead("early", state, false)).value().size();
-    SimulatedObjectStore store = setNewArchive(FRANKFURT);
-    growLedger(3_000);
-    waitUntilDropped(FRANKFURT, 2_700);
-    store.setDown(true);
-    // A restart drops the entries that are still in memory.
-    for (SimulatedReplica voter : simulation.getVoters(FRANKFURT)) {
-      restartReplica(voter);
-      waitUntilVoting(voter);
-    }
+    archiveLedgerAndStopStore();
 
     var strictRead = readLedgerHead("strict", state, false);
     runUntil("the end of the read", strictRead::isDone);
@@ -151,6 +144,34 @@ class ArchiveTest extends ArchiveScenarioSteps {
         .isGreaterThan(2_700);
     assertThat(awaitResult(readLedgerHead("later", state, false)).value().size())
         .isGreaterThan(2_700);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The consistency proof needs leaf hashes that only the archive has.",
+      withExceptions = AssertionError.class)
+  void idleClientReadsWithDefaultSettingsDuringAnOutageOfTheArchive() {
+    startSmallNetwork(4);
+    var state = new MemoryStateStore();
+    awaitResult(readLedgerHead("early", state, false));
+    archiveLedgerAndStopStore();
+
+    var read = readLedgerHead("idle", state, false);
+    runUntil("the end of the read", read::isDone);
+
+    assertThat(read).isCompleted();
+  }
+
+  private void archiveLedgerAndStopStore() {
+    SimulatedObjectStore store = setNewArchive(FRANKFURT);
+    growLedger(3_000);
+    waitUntilDropped(FRANKFURT, 2_700);
+    store.setDown(true);
+    // A restart drops the entries that are still in memory.
+    for (SimulatedReplica voter : simulation.getVoters(FRANKFURT)) {
+      restartReplica(voter);
+      waitUntilVoting(voter);
+    }
   }
 
   private CompletableFuture<Verified<Checkpoint>> readLedgerHead(

@@ -2,17 +2,17 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
+import io.kestrel.client.Signer;
 import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.testkit.disk.SimulatedStorage;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import io.kestrel.testkit.disk.SimulatedStorage;
-import io.kestrel.client.BankClient;
-import io.kestrel.client.Signer;
 
 /** A bank retries more archived transfers than a slow archive can deliver before their deadline. */
 class ArchivedRetryTest extends ArchiveScenarioSteps {
@@ -47,16 +47,12 @@ class ArchivedRetryTest extends ArchiveScenarioSteps {
 
     List<CompletableFuture<Outcome>> retries =
         IntStream.range(0, ARCHIVED_COUNT / RETRY_STRIDE)
-            .mapToObj(
-                index -> client.submit(transfers.get(index * RETRY_STRIDE)))
+            .mapToObj(index -> client.submit(transfers.get(index * RETRY_STRIDE)))
             .toList();
     simulation.runFor(Duration.ofSeconds(1));
 
     assertThat(
-            simulation.await(
-                "the retained retry",
-                client.submit(retained),
-                Duration.ofSeconds(1)))
+            simulation.await("the retained retry", client.submit(retained), Duration.ofSeconds(1)))
         .isInstanceOf(Outcome.Saved.class);
     retries.forEach(this::awaitResult);
     simulation.runFor(READ_DELAY.multipliedBy(10));

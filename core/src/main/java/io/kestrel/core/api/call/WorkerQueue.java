@@ -58,7 +58,9 @@ public final class WorkerQueue {
     addTask(new Task(outbox, work, null));
   }
 
-  /** Does the same, but runs {@code onArchiveTimeout} instead if its turn at the archive is late. */
+  /**
+   * Does the same, but runs {@code onArchiveTimeout} instead if its turn at the archive is late.
+   */
   void addTask(Outbox outbox, Supplier<Result> work, Runnable onArchiveTimeout) {
     addTask(new Task(outbox, work, onArchiveTimeout));
   }

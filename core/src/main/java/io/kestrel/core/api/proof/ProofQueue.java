@@ -1,11 +1,13 @@
 package io.kestrel.core.api.proof;
 
 import io.kestrel.core.api.call.CallException;
+import io.kestrel.core.api.call.Failures;
 import io.kestrel.core.api.call.Outbox;
 import io.kestrel.core.api.call.WorkerQueue;
 import io.kestrel.core.api.checkpoint.CheckpointCertifier;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.EntryTask;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.ProvenEntries;
 import io.kestrel.protocol.api.ServerFrame;
@@ -15,15 +17,13 @@ import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import io.kestrel.protocol.api.ErrorCode;
-import io.kestrel.core.api.call.Failures;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Executed entries that wait for a certified checkpoint and a writable session. Everything that one
@@ -150,7 +150,8 @@ public final class ProofQueue {
           callId,
           Failures.create(
               ErrorCode.EXPIRED,
-              "the request expired while its recorded IDs waited for the archive; look up its IDs"));
+              "the request expired while its recorded IDs waited for the archive; look up its"
+                  + " IDs"));
     }
   }
 
@@ -239,7 +240,8 @@ public final class ProofQueue {
       PendingRange range = ranges.removeFirst();
       long start = range.start() + remainingCount;
       if (start < range.end()) {
-        ranges.addFirst(new PendingRange(range.callId(), start, range.end(), range.deadlineNanos()));
+        ranges.addFirst(
+            new PendingRange(range.callId(), start, range.end(), range.deadlineNanos()));
       }
       remainingCount -= range.end() - range.start();
     }

@@ -97,7 +97,10 @@ public final class ClientSession {
   }
 
   public int getUnsentRangeCount() {
-    return newReceipts.getRangeCount() + earlierReceipts.getRangeCount() + archivedReceipts.getRangeCount() + feed.getRangeCount();
+    return newReceipts.getRangeCount()
+        + earlierReceipts.getRangeCount()
+        + archivedReceipts.getRangeCount()
+        + feed.getRangeCount();
   }
 
   public String getHolderName() {

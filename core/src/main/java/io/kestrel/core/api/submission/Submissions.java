@@ -6,7 +6,6 @@ import io.kestrel.core.api.call.ExecutedState;
 import io.kestrel.core.api.call.Failures;
 import io.kestrel.core.api.call.LedgerLookups;
 import io.kestrel.core.api.checkpoint.CheckpointCertifier;
-import io.kestrel.core.api.proof.ProofQueue;
 import io.kestrel.core.api.session.ClientSession;
 import io.kestrel.core.api.session.Principal;
 import io.kestrel.core.pool.Refusal;
@@ -32,8 +31,8 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * The open Submit calls. A call waits for each key of its transfers, not for its request, because a
@@ -85,7 +84,8 @@ public final class Submissions {
       positionsByKey.forEach(
           (key, position) -> {
             if (removeWait(key, this)) {
-              queueReceipt(position, () -> session.addEarlierReceipt(callId, position, deadlineNanos));
+              queueReceipt(
+                  position, () -> session.addEarlierReceipt(callId, position, deadlineNanos));
             }
           });
       session.resumeEarlierReceipts();

@@ -6,10 +6,12 @@ import io.kestrel.core.api.call.CallException;
 import io.kestrel.core.api.call.ExecutedState;
 import io.kestrel.core.api.call.LedgerLookups;
 import io.kestrel.core.api.checkpoint.StatementSigner;
+import io.kestrel.core.api.proof.ProofPage;
 import io.kestrel.core.api.read.ReadSteps;
 import io.kestrel.core.api.session.Permissions;
 import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.pool.RequestPool;
+import io.kestrel.core.store.EntryTask;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ErrorCode;
@@ -30,8 +32,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import io.kestrel.core.api.proof.ProofPage;
-import io.kestrel.core.store.EntryTask;
 
 /**
  * Finds transfers by ID, and signs that the others are not recorded.
