@@ -8,8 +8,8 @@
 
 **Fix.** Such a call begins as an `OpenCall`, which fixes all three, and hands them to its submission. While it reads or queues, an outage or its deadline ends it by the rules of any refusal. The deadline is checked again just before a request first leaves. A batch reads the identity once, and looks its keys up in pages. A return that its look-up answers is noted as another client's ID.
 
-An ISO 20022 message learns its keys during the call. It relies on the baseline alone, which a profile's state file provides.
+A message or a file learns its keys during the call. It relies on the baseline alone, which a profile's state file provides; a file's rows keep their own deadlines. Both repeat refused rows, so a row gets a new baseline after its own refusal, unless another caller has refused it too. Another refusal within the same sync can still be missed.
 
 **Cost.** A call that never sent its transfer now ends as refused (503), where a read's timeout gave 504. In an outage, a retry of a return that only another state file has sent is refused, like that of a payment. A large message of follow-ups ends at the timeout, with the rest pending.
 
-**Test.** `CallLifecycleTest` runs every operation through an outage, a deadline, a concurrent retry, a cancelled future and a failing signer, and fails for an operation that it does not list. Across processes: `OpenSubmissionTest.doesNotSendAnIdThatAnotherProcessRefusedDuringItsCallsRead`.
+**Test.** `CallLifecycleTest` runs every operation through an outage, a deadline, a concurrent retry, a cancelled future and a failing signer, and fails for an operation that it does not list. Across processes: `OpenSubmissionTest.doesNotSendAnIdThatAnotherProcessRefusedDuringItsCallsRead` and `runRepeatsItsRefusedIdUnlessAnotherProcessRefusedIt`.

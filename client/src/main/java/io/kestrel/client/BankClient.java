@@ -125,6 +125,16 @@ public final class BankClient extends AccountReader {
     return beginCall(keys).runSteps(steps, outcome -> outcome);
   }
 
+  /**
+   * Returns a client for one run of many transfers, such as a file. Each has its own deadline, but
+   * none is sent if a process of the state file has refused its ID to another caller since now.
+   */
+  public BankClient beginRun() {
+    try (BankCall call = withTimeout(ClientSettings.MAX_TIMEOUT).beginCall(List.of())) {
+      return call.getClient().withTimeout(timeout);
+    }
+  }
+
   private long computeDeadlineNanos() {
     long deadlineNanos = core.getScheduler().getMonotonicNanos() + timeout.toNanos();
     return openCall == null || deadlineNanos - openCall.getDeadlineNanos() < 0

@@ -22,7 +22,7 @@ public record ClientSettings(
     Duration requestLifetime,
     int maxOutstandingTransfers) {
   private static final Duration MAX_LINGER = Duration.ofSeconds(1);
-  private static final Duration MAX_TIMEOUT = Duration.ofDays(365);
+  static final Duration MAX_TIMEOUT = Duration.ofDays(365);
   private static final Duration MIN_REQUEST_LIFETIME = Duration.ofSeconds(1);
 
   /** Replicas refuse an expiry more than 5 minutes ahead of their chain time. */

@@ -144,7 +144,7 @@ public abstract sealed class PrincipalClient permits AccountReader, OperatorClie
                         }),
             answer::get);
     OpenCall call = getOpenCall();
-    if (call != null) {
+    if (call != null && call.hasKeys()) {
       call.getUnsentOutcome()
           .thenAccept(outcome -> result.completeExceptionally(createEndFailure(outcome)));
     }

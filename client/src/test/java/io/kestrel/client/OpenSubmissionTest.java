@@ -145,6 +145,27 @@ class OpenSubmissionTest extends ScriptedTestBase {
     assertThat(isRecorded(transfer)).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runRepeatsItsRefusedIdUnlessAnotherProcessRefusedIt(boolean isRefusedElsewhere) {
+    BankClient bank = openActiveBank(openSharingConnection());
+    BankClient other = openActiveBank(openSharingConnection());
+    getHome().loseQuorum();
+    scheduler.advance(TIMEOUT);
+    BankClient run = bank.beginRun();
+    if (isRefusedElsewhere) {
+      assertRefused(other.submit(transfer), ErrorCode.NO_QUORUM, TIMEOUT);
+    }
+    assertRefused(run.submit(transfer), ErrorCode.NO_QUORUM, TIMEOUT);
+    assertRefused(run.submit(transfer), ErrorCode.NO_QUORUM, TIMEOUT);
+    getHome().regainQuorum();
+    scheduler.advance(TIMEOUT);
+
+    assertThat(await(run.submit(transfer)))
+        .isInstanceOf(isRefusedElsewhere ? Outcome.Unknown.class : Outcome.Saved.class);
+    assertThat(isRecorded(transfer)).isEqualTo(!isRefusedElsewhere);
+  }
+
   @Test
   void doesNotSendAnIdWhoseWaitNoOtherProcessCouldSee() throws IOException {
     network = createNetwork(4);

@@ -124,7 +124,7 @@ public final class PaymentFile implements Closeable {
    * Submits every transfer, writes the result file, and returns whether this file paid every row.
    */
   public boolean submit(
-      BankClient bank,
+      BankClient client,
       Hash networkId,
       Path stateFile,
       EarlierPayments.Factory earlierPayments,
@@ -132,6 +132,7 @@ public final class PaymentFile implements Closeable {
       OutputOptions output)
       throws IOException, InterruptedException {
     validateResultFile();
+    BankClient bank = client.beginRun();
     ReceiptDirectory receipts =
         options.receiptDirectory == null
             ? null

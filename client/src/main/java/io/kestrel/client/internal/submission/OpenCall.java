@@ -6,9 +6,11 @@ import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
@@ -24,6 +26,9 @@ public final class OpenCall {
   private final OutcomeReporter reporter;
   private final Consumer<OpenCall> onClosed;
   private final CompletableFuture<Outcome> unsentOutcome = new CompletableFuture<>();
+
+  private final Map<List<UUID>, SentIdRecorder.Baseline> baselinesByKeys =
+      new ConcurrentHashMap<>();
 
   // Guarded by this.
   private final Set<UUID> heldKeys;
@@ -67,8 +72,18 @@ public final class OpenCall {
     return deadlineNanos;
   }
 
-  SentIdRecorder.Baseline getBaseline() {
-    return baseline;
+  SentIdRecorder.Baseline getBaseline(List<UUID> stepKeys) {
+    return baselinesByKeys.getOrDefault(stepKeys, baseline);
+  }
+
+  /** Lets the call submit {@code stepKeys} again after its own refusal of them. */
+  void renewBaseline(List<UUID> stepKeys, SentIdRecorder.Baseline renewed) {
+    baselinesByKeys.put(stepKeys, renewed);
+  }
+
+  /** Returns whether the call has keys, without which it never ends unsent. */
+  public boolean hasKeys() {
+    return !keys.isEmpty();
   }
 
   /** Completes only if the call ends before it has submitted any of its keys. */

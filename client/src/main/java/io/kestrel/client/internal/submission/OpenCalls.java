@@ -77,7 +77,7 @@ public final class OpenCalls {
             distinctKeys,
             parent == null ? scheduler.getMonotonicNanos() : parent.getStartNanos(),
             deadlineNanos,
-            parent == null ? sentIds.readBaseline(scheduler) : parent.getBaseline(),
+            parent == null ? sentIds.readBaseline(scheduler) : parent.getBaseline(distinctKeys),
             reporter,
             this::removeCall);
     synchronized (calls) {

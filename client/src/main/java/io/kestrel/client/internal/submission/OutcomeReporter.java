@@ -173,6 +173,10 @@ public final class OutcomeReporter {
     if (!(checked instanceof Outcome.Refused)) {
       return CompletableFuture.completedFuture(checked);
     }
+    // Its own refusal would hide another one since the call began.
+    if (submission.renewsBaseline() && !sentIds.listCancelled(List.of(submission)).isEmpty()) {
+      submission.setRenewsBaseline(false);
+    }
     return awaitWrite(
         sentIds.cancelWaiting(submission), outcome, () -> checkRefusal(submission, outcome));
   }

@@ -51,6 +51,7 @@ final class Submission {
   private BooleanSupplier sendCondition = () -> true;
   private long refusalSequence;
   private int readGapCount;
+  private boolean renewsBaseline;
   private boolean isWithdrawn;
   private boolean isHistoryChecked;
   private boolean isSent;
@@ -244,6 +245,15 @@ final class Submission {
     refusalSequence = baseline.refusalSequence();
     readGapCount = baseline.readGapCount();
     waitFailure = baseline.lockFailure();
+  }
+
+  /** Returns whether its call may submit the IDs again after this submission's refusal. */
+  boolean renewsBaseline() {
+    return renewsBaseline;
+  }
+
+  void setRenewsBaseline(boolean renews) {
+    renewsBaseline = renews;
   }
 
   /** Returns whether {@link OutcomeReporter#withdrawSubmission} has run. */

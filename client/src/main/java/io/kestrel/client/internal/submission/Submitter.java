@@ -193,22 +193,44 @@ public final class Submitter {
     } else if (!call.tryHandOver(submission.getIds(), () -> reporter.addOutstanding(submission))) {
       return call.getUnsentOutcome().copy();
     }
+    if (call != null) {
+      submission.setBaseline(call.getBaseline(submission.getIds()));
+    }
+    CompletableFuture<Outcome> result =
+        call != null && !call.hasKeys()
+            ? renewBaselineOnRefusal(submission, call)
+            : submission.getFuture();
     int excessCount = reporter.countExcess(settings.maxOutstandingTransfers());
     if (excessCount > 0) {
-
       sentIds.runLookupBatch(() -> refuseExcess(submission, excessCount));
       if (submission.isFinished()) {
-        return submission.getFuture();
+        return result;
       }
     }
-    submission.setBaseline(call == null ? sentIds.readBaseline(scheduler) : call.getBaseline());
+    if (call == null) {
+      submission.setBaseline(sentIds.readBaseline(scheduler));
+    }
     inbox.add(submission);
     if (isClosed) {
       refuseInbox();
     } else {
       wakeIfIdle();
     }
-    return submission.getFuture();
+    return result;
+  }
+
+  /** A call without keys of its own submits in many steps, and may repeat a refused one. */
+  private CompletableFuture<Outcome> renewBaselineOnRefusal(Submission submission, OpenCall call) {
+    submission.setRenewsBaseline(true);
+    return submission
+        .getFuture()
+        .thenApply(
+            outcome -> {
+              if (outcome instanceof Outcome.Refused && submission.renewsBaseline()) {
+                call.renewBaseline(submission.getIds(), sentIds.readBaseline(scheduler));
+              }
+              return outcome;
+            });
   }
 
   /** A retry cannot be refused, and would end as unknown. So it may exceed the limit by half. */
