@@ -10,7 +10,7 @@
 
 **Options.** A return has no alternate ID. An ID from the message alone would pay a resend again that names its original in another way. A search of all banks needs a read for each, and cannot tell two banks' equal messages apart.
 
-**What remains.** A message that only 0.4.0 has executed has no binding. If its first resend follows a move of the BIC, the directory still decides.
+**What remains.** A message that only 0.4.0 has executed has no binding. If it names by `TxId` alone a payment that precedes the directory's last change and has no exact hash, the other banks are searched for an equal return, which makes it `PDNG`. That costs a read for each bank. It misses a payment from after the change, one with a fraction in its details, and an unlisted bank with a high ID.
 
 **Cost.** One more entry and one more round of ordering for each transaction of a pacs.004 or pacs.002.
 

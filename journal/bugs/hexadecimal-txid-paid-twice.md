@@ -6,8 +6,8 @@
 
 **Cause.** The text has three readings: a UUID, a name and a `TxId`. A submission recorded the first two, and marked the pair as a UETR with its `TxId`. The check for banks that do not record every `TxId` took the text for a UUID only.
 
-**Fix.** One rule for every text that can be a `TxId`: its keys are its ID and the key of that `TxId`, marked as derived, and it needs that check. Only earlier releases paid under the name key alone, so it is looked up as a former key. The ID is unchanged, so a resend of what 0.4.0 paid finds its entry.
+**Fix.** One rule for every text that can be a `TxId`: its keys are its ID and the key of that `TxId`, marked as derived, and its cancellation and look-up need that check. Only earlier releases paid under the name key alone, so it is looked up as a former key. The ID is unchanged, so a resend of what 0.4.0 paid finds its entry.
 
-**Cost.** A bank that keys on UETRs alone, or paid before its migration, must write a new UUID with its hyphens. The error gives that form.
+**Cost.** A bank that keys on UETRs alone, or paid before its migration, must cancel an unrecorded UUID with its hyphens. A first version rejected its submission too, which stopped all payments of such a program; it is now compared with the resend index. Since 0.4.0 omitted the `TxId` key of such an ID, a `TxId` of 32 digits that starts with a letter waits for one look-up (`HexadecimalTxIds`).
 
 **Test.** `PaymentIdentityTest.paysAHexadecimalTxIdOnceInEitherOrder`, `findsAnAlternateIdWithoutItsHyphens` and `answersNothingByTxIdForABankThatKeysOnUetrs`, in the gateway's tests.

@@ -6,8 +6,8 @@
 
 **Cause.** A row with an account and a currency counted as a payment before its label or sum was read.
 
-**Fix.** A row with both readings stops the file: its first text is a label, or it has the sum above it beside a label or no text. So does a payment after a total without a label.
+**Fix.** A row with both readings stops the file: its ID is a label, or it has the sum above it beside a label or no text. So does a payment after a total that has no label and repeats the amount above it. A first version rejected every row that starts with a label, and so a payee named Suma, and every payment after a total.
 
-**Cost.** A payment whose first text is exactly such a label must be renamed.
+**Cost.** Such a payment must be moved to the first row. A wrong total with accounts in a batch is still paid.
 
 **Test.** `CsvReaderTest.rejectsRowThatMayBeDroppedOrMisread` and `rejectsTotalsWithAccountsInABatch`.

@@ -10,6 +10,7 @@ import io.kestrel.cli.BankNetwork;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.ClientSettings;
+import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.RegionConnection;
 import io.kestrel.command.profile.ClientProfile;
 import io.kestrel.gateway.GatewayProcess.Reply;
@@ -208,6 +209,66 @@ class Iso20022Test {
     assertThat(payer.sendPost("/v1/transfers", body.replace('\'', '"')).status()).isEqualTo(200);
 
     assertPost(payer, "", createMessage("pacs008", id).replace("FFFF", "ZZZZ"), 409, "RJCT AM05");
+  }
+
+  @Test
+  void holdsAResendThatOnlyAnEarlierDirectoryCouldCompare() throws IOException {
+    UUID id = UUID.randomUUID();
+    String body =
+        "{'transfer_id':'%s','payer_account':100,'payee_account':400,'amount':'0.10','currency':'EUR'}"
+            .formatted(id);
+    assertThat(payer.sendPost("/v1/transfers", body.replace('\'', '"')).status()).isEqualTo(200);
+    network.executeCommand(List.of(createEntry(4, "NNNNDEF0", 400L)));
+
+    assertFile(
+        1,
+        createMessage("pacs008", id).replace("FFFF", "ZZZZ").replace("10.00", "0.10"),
+        1,
+        "PDNG");
+  }
+
+  /** The return has the ID that a pacs.004 derives and no binding, as one of release 0.4.0 has. */
+  @Test
+  void holdsAnUnboundReturnAfterTheBicMoves() throws IOException {
+    for (int bankId : List.of(1, 4)) {
+      assertThat(
+              network
+                  .runAsBank(
+                      bankId,
+                      "transfer",
+                      "submit",
+                      "--from",
+                      100 * bankId,
+                      "--to",
+                      200,
+                      "--amount",
+                      "0.10",
+                      "--currency",
+                      "EUR",
+                      "--tx-id",
+                      "UNBOUND")
+                  .exitCode())
+          .isZero();
+    }
+    UUID key = PaymentKeys.deriveFromTransactionId("UNBOUND");
+    ClientProfile profile = ClientProfile.read(network.getProfileFile(2));
+    try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT)) {
+      BankClient bank = connection.openBank(2, 0, profile.readSigner());
+      long position = bank.findIncomingPayment(4, key).join().value().orElseThrow().getPosition();
+      bank.returnTransfer(
+              PaymentKeys.deriveKey("return", "4," + key + ",id=RETURN-1"),
+              position,
+              1,
+              new byte[0])
+          .join();
+    }
+    network.executeCommand(List.of(createEntry(4, "OOOODEF0", 400L)));
+    String order =
+        createMessage("pacs004", UUID.randomUUID())
+            .replaceAll("<OrgnlUETR>.*", "<OrgnlTxId>UNBOUND</OrgnlTxId>")
+            .replace("6.00", "0.01");
+
+    assertFile(2, order, 1, "PDNG RC01");
   }
 
   @Test

@@ -156,6 +156,22 @@ class PaymentIdentityTest extends GatewayTestBase {
   }
 
   @Test
+  void txIdFindsWhatTheFourthReleasePaidUnderItsText() throws IOException {
+    String text = "c" + UUID.randomUUID().toString().replace("-", "").substring(1);
+    UUID id = PaymentKeys.findUuid(text);
+    Reply paid =
+        submitPayment(
+            "'transfer_id':'"
+                + id
+                + "','alternate_id':'"
+                + PaymentKeys.findFirstReleaseKey(id)
+                + "'");
+
+    assertReply(
+        cancelPayment("'tx_id':'" + text + "'"), 409, paid.getJson().path("transfer").toString());
+  }
+
+  @Test
   void rejectsTheIdOfALink() throws IOException {
     String id = "ff554554-524c-4b00-9a41-5fe74b795b8e";
 
@@ -239,7 +255,6 @@ class PaymentIdentityTest extends GatewayTestBase {
             "transfer cancel --id DAILY",
             "transfer cancel --id " + "c7".repeat(16),
             "transfer get --id " + "7c".repeat(16),
-            submission.replace("--tx-id DAILY", "--id " + "7c".repeat(16)),
             submission.replace("--tx-id", "--id"),
             "transfer cancel --tx-id DAILY")) {
       assertCommand(3, command, 2, "pass the payment's UETR");

@@ -81,8 +81,7 @@ class UetrOnlyResendTest {
 
     assertCommand(SUBMIT_OTHER_AMOUNT + idOptions + " --confirm-new", 0, "result ok");
     String digits = "1b".repeat(16);
-    assertCommand(SUBMIT_OTHER_AMOUNT + " --id " + digits, 2, "pass the payment's UETR");
-    assertCommand(SUBMIT_OTHER_AMOUNT + " --id " + PaymentKeys.findUuid(digits), 0, "result ok");
+    assertCommand("transfer cancel --id " + digits, 2, "pass the payment's UETR");
     assertCommand(SUBMIT_OTHER_AMOUNT + " --id " + digits, 0, "result ok");
   }
 

@@ -137,12 +137,7 @@ public record PaymentKeys(UUID id, @Nullable UUID alternateId, boolean hasDerive
     if (UUID_FORM.matcher(text).matches()) {
       return requireUnreserved(UUID.fromString(text));
     }
-    return UUID_DIGITS.matcher(text).matches()
-        ? requireUnreserved(
-            new UUID(
-                HexFormat.fromHexDigitsToLong(text, 0, 16),
-                HexFormat.fromHexDigitsToLong(text, 16, 32)))
-        : null;
+    return UUID_DIGITS.matcher(text).matches() ? requireUnreserved(parseDigits(text)) : null;
   }
 
   /**
@@ -153,6 +148,23 @@ public record PaymentKeys(UUID id, @Nullable UUID alternateId, boolean hasDerive
   public static @Nullable UUID findFirstReleaseKey(UUID id) {
     boolean startsWithLetter = (id.getMostSignificantBits() >>> 60) >= 0xa;
     return startsWithLetter ? findNameKey(id.toString().replace("-", "")) : null;
+  }
+
+  /**
+   * Returns the keys under which release 0.4.0 paid {@code transactionId} if it was passed as an
+   * ID, or null if those included the key of the {@code TxId}.
+   */
+  public static @Nullable PaymentKeys findFourthReleaseKeys(String transactionId) {
+    String text = transactionId.strip();
+    if (!UUID_DIGITS.matcher(text).matches() || !Character.isLetter(text.charAt(0))) {
+      return null;
+    }
+    return new PaymentKeys(parseDigits(text), findNameKey(text));
+  }
+
+  private static UUID parseDigits(String text) {
+    return new UUID(
+        HexFormat.fromHexDigitsToLong(text, 0, 16), HexFormat.fromHexDigitsToLong(text, 16, 32));
   }
 
   private static @Nullable UUID findNameKey(String text) {

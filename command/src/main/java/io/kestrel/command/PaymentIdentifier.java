@@ -14,26 +14,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keys those of a submission under the default {@link KeyPolicy}
  * @param possibleKeys every key that the user's text can mean; the first is {@code keys.id()}
- * @param hasUuid whether the user gave a UUID that cannot be a {@code TxId}, under which any
- *     release has recorded the payment
- * @param hasTransactionId whether the user gave a text as an ISO 20022 {@code TxId}
+ * @param hasUuid whether the user gave a UUID, under which any release has recorded the payment
+ * @param transactionId the text that the user gave as an ISO 20022 {@code TxId}, or null
  * @param isConfirmedNew whether to skip the comparison with the bank's resend index
  */
 public record PaymentIdentifier(
     PaymentKeys keys,
     List<UUID> possibleKeys,
     boolean hasUuid,
-    boolean hasTransactionId,
+    @Nullable String transactionId,
     boolean isConfirmedNew) {
   private PaymentIdentifier(
-      PaymentKeys keys, List<UUID> possibleKeys, boolean hasUuid, boolean hasTransactionId) {
-    this(keys, possibleKeys, hasUuid, hasTransactionId, false);
+      PaymentKeys keys, List<UUID> possibleKeys, boolean hasUuid, @Nullable String transactionId) {
+    this(keys, possibleKeys, hasUuid, transactionId, false);
+  }
+
+  public boolean hasTransactionId() {
+    return transactionId != null;
   }
 
   /** Returns this identifier with the user's confirmation, if {@code isConfirmed}. */
   public PaymentIdentifier withConfirmation(boolean isConfirmed) {
     return isConfirmed
-        ? new PaymentIdentifier(keys, possibleKeys, hasUuid, hasTransactionId, true)
+        ? new PaymentIdentifier(keys, possibleKeys, hasUuid, transactionId, true)
         : this;
   }
 
@@ -49,7 +52,7 @@ public record PaymentIdentifier(
       }
       UUID uetr = id == null ? null : parseUuid("the ID beside a TxId", id);
       PaymentKeys keys = PaymentKeys.createForTransaction(uetr, transactionId);
-      return new PaymentIdentifier(keys, keys.toList(), uetr != null, true);
+      return new PaymentIdentifier(keys, keys.toList(), uetr != null, transactionId);
     }
     if (id == null) {
       throw new IllegalArgumentException("the payment has no ID and no TxId, expected either");
@@ -62,11 +65,25 @@ public record PaymentIdentifier(
       if (keys.id().equals(keys.alternateId())) {
         throw FieldParser.createError("alternate ID", alternateId, "another UUID than the ID");
       }
-      return new PaymentIdentifier(keys, keys.toList(), true, false);
+      return new PaymentIdentifier(keys, keys.toList(), true, null);
     }
-    // Both keys are derived from one identifier, so they are no pair of a UETR and a TxId.
+    // A name's keys are no pair of a UETR and a TxId, which the resend index is for.
     return new PaymentIdentifier(
-        PaymentKeys.parseId(id), PaymentKeys.listKeys(id), isOnlyUuid(id), false, true);
+        PaymentKeys.parseId(id),
+        PaymentKeys.listKeys(id),
+        PaymentKeys.findUuid(id) != null,
+        null,
+        PaymentKeys.findUuid(id) == null);
+  }
+
+  /** Returns whether the user gave only a UUID without hyphens, which can be a {@code TxId} too. */
+  boolean isAmbiguousUuid() {
+    return hasUuid && keys.hasDerivedId();
+  }
+
+  /** Returns this identifier for a call that must cover each reading of its text. */
+  PaymentIdentifier withEveryReading() {
+    return isAmbiguousUuid() ? new PaymentIdentifier(keys, possibleKeys, false, null, true) : this;
   }
 
   /** Parses any one identifier of a payment, for a look-up, or throws IllegalArgumentException. */
@@ -77,7 +94,7 @@ public record PaymentIdentifier(
       throw FieldParser.createError("id", text, "a UUID, the id of a CSV row, or a TxId, in UTF-8");
     }
     return new PaymentIdentifier(
-        new PaymentKeys(keys.getFirst(), null), keys, isOnlyUuid(text.strip()), false);
+        new PaymentKeys(keys.getFirst(), null), keys, isOnlyUuid(text.strip()), null);
   }
 
   private static boolean isOnlyUuid(String text) {

@@ -9,12 +9,16 @@ import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.support.InputException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a bank's key policy to users' identifiers, and cancels payments by them. Thread-safe. */
@@ -70,27 +74,60 @@ public final class PaymentKeySelector {
    * @throws InputException if the payment may be recorded under none of them
    */
   public Outcome cancelPayment(PaymentIdentifier identifier) {
-    return submitPayment(identifier, client -> client.cancelTransfer(identifier.keys())).join();
+    return submitPayment(
+            identifier.withEveryReading(), client -> client.cancelTransfer(identifier.keys()))
+        .join();
   }
 
   private List<BankClient> selectClients(BankClient client, List<PaymentIdentifier> identifiers) {
     List<PaymentIdentifier> dependents =
         identifiers.stream()
-            .filter(identifier -> identifier.hasTransactionId() || !identifier.hasUuid())
+            .filter(
+                identifier ->
+                    identifier.hasTransactionId()
+                        || !identifier.hasUuid()
+                        || identifier.isAmbiguousUuid())
             .toList();
     boolean isUetrOnly =
         !dependents.isEmpty()
             && readCoveringIdentity(client, dependents).keyPolicy() == KeyPolicy.UETR_ONLY;
+    if (!isUetrOnly) {
+      linkTransactionIds(client, identifiers);
+    }
     return identifiers.stream()
         .map(
             identifier -> {
               BankClient selected =
-                  identifier.isConfirmedNew() ? client.withConfirmedNew() : client;
+                  identifier.isConfirmedNew() || (isUetrOnly && identifier.isAmbiguousUuid())
+                      ? client.withConfirmedNew()
+                      : client;
               return isUetrOnly && identifier.hasTransactionId()
                   ? selected.withKeyPolicy(KeyPolicy.UETR_ONLY)
                   : selected;
             })
         .toList();
+  }
+
+  private void linkTransactionIds(BankClient client, List<PaymentIdentifier> identifiers) {
+    boolean isLinked =
+        HexadecimalTxIds.linkTransactionIds(
+            identifiers.stream()
+                .flatMap(identifier -> Stream.ofNullable(identifier.transactionId()))
+                .toList(),
+            keys -> {
+              Map<UUID, TransferReceipt> entries = new HashMap<>();
+              keys.stream()
+                  .gather(Gatherers.windowFixed(BankClient.MAX_LOOKUP_COUNT))
+                  .forEach(
+                      page -> entries.putAll(awaiter.awaitCall(client.findEntries(page)).value()));
+              return entries;
+            },
+            client.withConfirmedNew()::submit);
+    if (!isLinked) {
+      throw new InputException(
+          "a TxId is the ID of a recorded payment, and cannot be linked to that now; try later, or"
+              + " pass it as the ID");
+    }
   }
 
   private BankIdentity readCoveringIdentity(

@@ -3,6 +3,7 @@ package io.kestrel.paymentfiles;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.command.Amounts;
 import io.kestrel.command.FieldParser;
 import io.kestrel.paymentfiles.CsvHeader.Column;
 import io.kestrel.protocol.transfer.Transfer;
@@ -14,6 +15,7 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.nio.charset.Charset;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -124,7 +126,9 @@ final class CsvReader {
           line,
           () -> {
             Instruction row = parseRow(header, cells, line);
-            totals.validatePayment(cells);
+            totals.validatePayment(
+                cells,
+                new BigDecimal(Amounts.format(row.transfer().amount(), row.transfer().currency())));
             return row;
           });
     }

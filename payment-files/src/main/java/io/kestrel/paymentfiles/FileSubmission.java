@@ -8,6 +8,7 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentResolver;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.command.CommandFailure;
+import io.kestrel.command.HexadecimalTxIds;
 import io.kestrel.paymentfiles.iso20022.RefusalException;
 import io.kestrel.paymentfiles.iso20022.Route;
 import io.kestrel.protocol.api.ErrorCode;
@@ -173,6 +174,7 @@ final class FileSubmission {
     Map<Integer, RowPlan> refusalsByIndex = new TreeMap<>();
     List<Instruction> routedRows = new ArrayList<>();
     router.discardDirectory();
+    linkTransactionIds(rows);
     for (int index = 0; index < rows.size(); index++) {
       try {
         routedRows.add(router.routeRow(rows.get(index)));
@@ -184,6 +186,22 @@ final class FileSubmission {
         new ArrayList<>(routedRows.isEmpty() ? List.of() : planner.apply(routedRows));
     refusalsByIndex.forEach(plans::add);
     return plans;
+  }
+
+  private void linkTransactionIds(List<Instruction> rows) {
+    List<String> transactionIds =
+        rows.stream()
+            .map(
+                row ->
+                    row.identifiers() instanceof Identifiers.Transaction ids
+                        ? ids.transactionId()
+                        : "")
+            .toList();
+    if (status.keyPolicy() != KeyPolicy.UETR_ONLY
+        && !HexadecimalTxIds.linkTransactionIds(transactionIds, bank::findEntries, bank::submit)) {
+      throw new CommandFailure(
+          "a TxId is the ID of a recorded payment, and cannot be linked to that now");
+    }
   }
 
   private List<RowPlan> planRows(List<Instruction> rows) {
@@ -294,6 +312,18 @@ final class FileSubmission {
                               "unknown: an earlier submission may be recorded; this one was "
                                   + result.detail()))
           : CompletableFuture.completedFuture(result);
+    }
+    if (recorded instanceof Outcome.Conflict(TransferReceipt payment)
+        && router.isUndecidable(stated, payment)) {
+      return CompletableFuture.completedFuture(
+          createResult(
+              new SubmissionWindow.Answer(
+                  RowPlan.createHold(
+                      stated,
+                      "it has an ID and the amount of %s, but its payee is not listed and cannot be compared; check that payment with 'transfer get'"
+                          .formatted(InstructionResult.describeEntry(payment))),
+                  null),
+              null));
     }
     Instruction row =
         recorded instanceof Outcome.Conflict(TransferReceipt payment)

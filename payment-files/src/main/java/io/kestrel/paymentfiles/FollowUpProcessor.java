@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -175,7 +176,8 @@ final class FollowUpProcessor {
     FollowUp.Amount amount = requireNonNull(order.returnedAmount());
     String name =
         order.returnId().isEmpty() ? "amount=" + amount.minorUnits() : "id=" + order.returnId();
-    TransferReceipt payment = bindOriginal(order, "return," + name);
+    TransferReceipt payment =
+        bindOriginal(order, "return," + name, original -> deriveId("return", original, name));
     return new Step(
         payment.getPosition(),
         () -> returnPayment(order, payment, deriveId("return", payment, name)));
@@ -231,7 +233,9 @@ final class FollowUpProcessor {
 
   /** Finds the original of a pacs.002. */
   Step prepareAnswer(FollowUp answer, String messageId) {
-    TransferReceipt reservation = bindOriginal(answer, "answer," + messageId);
+    TransferReceipt reservation =
+        bindOriginal(
+            answer, "answer," + messageId, original -> deriveAnswerId(answer, original, messageId));
     return new Step(
         reservation.getPosition(), () -> answerReservation(answer, reservation, messageId));
   }
@@ -244,7 +248,7 @@ final class FollowUpProcessor {
     String note = "";
     if (latest.getResult() == ResultCode.RESERVED) {
       // A reservation ends once under any IDs, so a new MsgId may repeat a failed commit.
-      UUID id = deriveId(isRejection ? "rejection" : "commit", reservation, messageId);
+      UUID id = deriveAnswerId(answer, reservation, messageId);
       Outcome outcome =
           awaitOutcome(
               () ->
@@ -274,35 +278,84 @@ final class FollowUpProcessor {
   }
 
   /** Returns the original that the transaction had when it was first executed. */
-  private TransferReceipt bindOriginal(FollowUp followUp, String name) {
+  private TransferReceipt bindOriginal(
+      FollowUp followUp, String name, Function<TransferReceipt, UUID> deriveId) {
     UUID key = FollowUpBindings.deriveKey(followUp, name);
     TransferReceipt payment;
     try {
       payment =
           requireOriginal(
-              followUp, incoming.getPayment(followUp.ids(), followUp.position(), followUp.route()));
+              followUp,
+              incoming.getPayment(followUp.ids(), followUp.position(), followUp.route()),
+              deriveId);
     } catch (RefusalException refusal) {
       Integer boundBankId = bindings.findPayerBankId(key);
       if (boundBankId == null) {
         throw refusal;
       }
-      return requireOriginal(followUp, incoming.getPaymentOfBank(followUp, boundBankId));
+      return requireOriginal(followUp, incoming.getPaymentOfBank(followUp, boundBankId), deriveId);
     }
+    requireNoUnboundExecution(followUp, key, payment, deriveId);
     int payerBankId = payment.getEntry().getPayerBankId();
     int boundBankId = bindings.bindKey(key, followUp, payerBankId);
     return boundBankId == payerBankId
         ? payment
-        : requireOriginal(followUp, incoming.getPaymentOfBank(followUp, boundBankId));
+        : requireOriginal(followUp, incoming.getPaymentOfBank(followUp, boundBankId), deriveId);
   }
 
-  private static TransferReceipt requireOriginal(FollowUp followUp, TransferReceipt payment) {
+  /**
+   * Release 0.4.0 recorded no bindings. It may have executed the transaction for another bank's
+   * payment with the same TxId, if the directory has changed since {@code payment}.
+   */
+  private void requireNoUnboundExecution(
+      FollowUp followUp,
+      UUID bindingKey,
+      TransferReceipt payment,
+      Function<TransferReceipt, UUID> deriveId) {
+    UUID key = followUp.ids().findTransactionKey();
+    FileTag tag = FileTag.findTag(payment.getTransfer());
+    boolean hasExactHash = tag != null && tag.variantHash() != 0;
+    if (key == null
+        || followUp.ids().findUetr() != null
+        || followUp.position() != Entry.NO_POSITION
+        || hasExactHash) {
+      return;
+    }
+    for (TransferReceipt other : incoming.findPaymentsOfFormerBanks(payment, key)) {
+      if (isRecorded(deriveId.apply(other))
+          && !isRecorded(deriveId.apply(payment))
+          && !isRecorded(bindingKey)) {
+        throw new RefusalException(
+            State.UNRESOLVED,
+            "RC01",
+            "an equal transaction was executed for the payment at position=%d, and the directory has changed; add the position of the original, which is %d by the current directory"
+                .formatted(other.getPosition(), payment.getPosition()));
+      }
+    }
+  }
+
+  private boolean isRecorded(UUID id) {
+    return incoming.ledger().findEntries(List.of(id)).containsKey(id);
+  }
+
+  private static UUID deriveAnswerId(
+      FollowUp answer, TransferReceipt reservation, String messageId) {
+    return deriveId(
+        answer.code().equals(FollowUp.REJECTION_CODE) ? "rejection" : "commit",
+        reservation,
+        messageId);
+  }
+
+  private TransferReceipt requireOriginal(
+      FollowUp followUp, TransferReceipt payment, Function<TransferReceipt, UUID> deriveId) {
     UUID uetr = followUp.ids().findUetr();
     Transfer transfer = payment.getTransfer();
     // The payee cannot tell a resend that added a UETR from a transaction that reused the TxId.
     if (uetr != null
         && !uetr.equals(transfer.id())
         && !uetr.equals(transfer.alternateId())
-        && followUp.position() == Entry.NO_POSITION) {
+        && followUp.position() == Entry.NO_POSITION
+        && !isRecorded(deriveId.apply(payment))) {
       throw new RefusalException(
           State.UNRESOLVED,
           "NOOR",

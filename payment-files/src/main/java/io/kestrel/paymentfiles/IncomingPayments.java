@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * CompletionException} or {@link CommandFailure} if a read fails. Thread-safe.
  */
 record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) {
+  private static final int MAX_CONCURRENT_READ_COUNT = 64;
+
   /**
    * Returns the settled payment or leg, or the reservation.
    *
@@ -114,6 +116,16 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
     return uetrPayment.getTransfer().alternateId() == null
         && txIdPayment.getPosition() < uetrPayment.getPosition()
         && LegacyReferences.mayBeDerived(txIdPayment.getTransfer());
+  }
+
+  /** Finds the payments under {@code key} of the banks that its payer's agent may have named. */
+  List<TransferReceipt> findPaymentsOfFormerBanks(TransferReceipt payment, UUID key) {
+    return router.listFormerBankIds(payment.getPosition()).stream()
+        .filter(bankId -> bankId != payment.getEntry().getPayerBankId())
+        .gather(
+            Gatherers.mapConcurrent(MAX_CONCURRENT_READ_COUNT, bankId -> findByKey(bankId, key)))
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   /** The reads start together, so they share the wait for a current ledger. */

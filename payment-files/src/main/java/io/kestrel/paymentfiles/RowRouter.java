@@ -12,11 +12,14 @@ import io.kestrel.paymentfiles.iso20022.TransactionStatus;
 import io.kestrel.protocol.directory.DirectoryEntry;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.transfer.Transfer;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * lists. Only a current one shows that an identifier is not listed. Thread-safe.
  */
 final class RowRouter {
+  private static final int MAX_SEARCHED_BANK_ID = 256;
+  private static final int UNLISTED_BANK_MARGIN = 8;
+
   private final LedgerClient ledger;
   private @Nullable Directory directory;
   private boolean isCurrent;
@@ -80,6 +86,46 @@ final class RowRouter {
               .formatted(route.payer(), route.payee(), payerAccount));
     }
     return row.withAccounts(payerAccount, payeeAccount);
+  }
+
+  /** Returns whether only an earlier directory could tell if {@code row} is {@code recorded}. */
+  boolean isUndecidable(Instruction row, TransferReceipt recorded) {
+    Route.Side payee = requireNonNull(row.route()).payee();
+    Transfer transfer = recorded.getTransfer();
+    if (payee.hasAccount()
+        || transfer.detailsHash() != null
+        || transfer.amount() != row.transfer().amount()
+        || !transfer.currency().equals(row.transfer().currency())) {
+      return false;
+    }
+    try {
+      return applyDirectory(
+          listing ->
+              payee.findBank(listing) == null && listing.getRevision() > recorded.getPosition(),
+          payee::hasUnlistedAgent);
+    } catch (RefusalException _) {
+      return false;
+    }
+  }
+
+  /** Returns the banks that an identifier may have named at {@code position}, if it has moved. */
+  List<Integer> listFormerBankIds(long position) {
+    return applyDirectory(
+        listing -> {
+          if (listing.getRevision() <= position || listing.listEntries().isEmpty()) {
+            return List.of();
+          }
+          // The directory does not show a bank that is no longer listed.
+          int endId =
+              Math.min(listing.listEntries().getLast().bankId(), MAX_SEARCHED_BANK_ID)
+                  + UNLISTED_BANK_MARGIN;
+          return Stream.concat(
+                  IntStream.range(0, endId).boxed(),
+                  listing.listEntries().stream().map(DirectoryEntry::bankId))
+              .distinct()
+              .toList();
+        },
+        _ -> false);
   }
 
   /**

@@ -27,10 +27,11 @@ final class TotalsRow {
   private final SpreadsheetAmounts.@Nullable Separator separator;
   private final InstructionSpool spool;
 
-  /** The line of a row of totals that has no label and no payment after it so far, or 0. */
+  /** The line of a row of totals that may be a payment, and has none after it so far, or 0. */
   private int unlabelledLine;
 
   private boolean hasPaymentWithText;
+  private BigDecimal previousAmount = BigDecimal.ZERO;
 
   TotalsRow(
       CsvHeader header, SpreadsheetAmounts.@Nullable Separator separator, InstructionSpool spool) {
@@ -57,7 +58,9 @@ final class TotalsRow {
 
   /** Checks that a row of totals has the sum of its currency, or of all. */
   void validateSum(List<String> cells, int line) {
-    if (listOtherCells(cells, Column.AMOUNT, Column.CURRENCY).isEmpty()) {
+    // Empty cells may stand for those of the row above.
+    if (listOtherCells(cells, Column.AMOUNT, Column.CURRENCY).isEmpty()
+        && hasAmount(cells, previousAmount)) {
       unlabelledLine = line;
     }
     BigDecimal sum = computeSum(cells);
@@ -71,7 +74,7 @@ final class TotalsRow {
   }
 
   /** Checks that a row with accounts and a currency has no second reading as a row of totals. */
-  void validatePayment(List<String> cells) {
+  void validatePayment(List<String> cells, BigDecimal amount) {
     int skippedLine = unlabelledLine;
     unlabelledLine = 0;
     if (skippedLine > 0) {
@@ -89,8 +92,10 @@ final class TotalsRow {
                 || (spool.getInstructionCount() > 1
                     && texts.stream().anyMatch(text -> POSSIBLE_LABEL.matcher(text).find()));
     hasPaymentWithText |= !texts.isEmpty();
-    boolean startsWithLabel = !texts.isEmpty() && LABEL.matcher(texts.getFirst()).matches();
-    if (startsWithLabel
+    previousAmount = amount;
+    String id = header.getCell(cells, Column.ID);
+    boolean hasLabelAsId = LABEL.matcher(id).matches();
+    if (hasLabelAsId
         || (mayBeLabelled
             && (hasAmount(cells, computeSum(cells))
                 || hasAmount(cells, spool.computeControlTotal())))) {
@@ -98,8 +103,8 @@ final class TotalsRow {
           "the row with amount=\"%s\" may be a row of totals, but has accounts; remove it or, if it is a payment, %s"
               .formatted(
                   header.getCell(cells, Column.AMOUNT),
-                  startsWithLabel
-                      ? "change the text \"%s\"".formatted(texts.getFirst())
+                  hasLabelAsId
+                      ? "give it another id than \"%s\", unless that is paid".formatted(id)
                       : "make it the first row"));
     }
   }

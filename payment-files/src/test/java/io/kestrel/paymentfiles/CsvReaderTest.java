@@ -277,6 +277,14 @@ class CsvReaderTest {
   }
 
   @Test
+  void acceptsAPayeeNamedLikeALabelAndATotalAfterEachCurrency() throws IOException {
+    String text =
+        "name,from,to,amount,currency/Anna,1,3,5,EUR/Suma,1,3,6,EUR/,,,11,EUR/Total,2,4,7,USD/";
+
+    assertThat(readTransfers(text.replace('/', '\n'), "payroll")).hasSize(3);
+  }
+
+  @Test
   void rejectsUnquotedAmountWithSeveralCommas() throws IOException {
     String text = "id,from,to,currency,amount,name,note\nA1,1,3,INR,1,25,000.00\n";
     try (InstructionSpool spool = new InstructionSpool()) {

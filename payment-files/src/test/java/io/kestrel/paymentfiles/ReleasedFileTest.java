@@ -96,6 +96,11 @@ class ReleasedFileTest extends FileScenario {
               .createTransfer(1, 3, 400, "EUR", new byte[0]);
       assertThat(nextClient.submit(resend).join()).as(id).isInstanceOf(Outcome.Saved.class);
     }
+    assertThat(
+            submitMessage(
+                SimulatedRun.formatTransaction(
+                    "cc9e6679742540de944be07fc1f90ae7", null, 3, 4, "rent")))
+        .isEqualTo("1 already_settled");
     // The sandbox funds two accounts first.
     assertThat(ledger.listPayments()).hasSize(paymentCount).hasSize(2 + 20);
   }

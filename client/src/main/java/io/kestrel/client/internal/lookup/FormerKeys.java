@@ -26,7 +26,8 @@ public record FormerKeys(@Nullable UUID nameKey, @Nullable UUID reusedTxIdKey) {
 
   public static FormerKeys create(Transfer transfer, @Nullable UUID reusedTxIdKey) {
     // A derived pair of keys may be that of a UUID without hyphens.
-    boolean mayBeUuid = !transfer.hasDerivedId() || transfer.alternateId() != null;
+    boolean mayBeUuid =
+        !transfer.hasDerivedId() || transfer.alternateId() != null || reusedTxIdKey != null;
     UUID nameKey =
         transfer.getKind().allowsAlternateId() && mayBeUuid
             ? PaymentKeys.findFirstReleaseKey(transfer.id())
@@ -41,12 +42,12 @@ public record FormerKeys(@Nullable UUID nameKey, @Nullable UUID reusedTxIdKey) {
   }
 
   /**
-   * Returns the alternate ID of {@code transfer} unless it is derived from the ID, or else null.
+   * Returns the alternate ID of {@code transfer} unless it is derived from a name, or else null.
    */
   public static @Nullable UUID findTxIdKey(Transfer transfer) {
     UUID key = transfer.alternateId();
     return key != null
-            && !transfer.hasDerivedId()
+            && (!transfer.hasDerivedId() || PaymentKeys.hasUuidAsTransactionId(transfer))
             && !key.equals(PaymentKeys.findFirstReleaseKey(transfer.id()))
         ? key
         : null;
