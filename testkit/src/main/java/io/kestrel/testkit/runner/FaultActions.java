@@ -9,8 +9,10 @@ import io.kestrel.testkit.workload.Action;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 
 /**
  * Injects a fault, waits for its end and undoes it. What a replica process emulates by itself
@@ -42,15 +44,66 @@ final class FaultActions {
 
   void runFault(EventExecution execution, Action.OnReplicas action)
       throws IOException, InterruptedException {
+    switch (action.effect()) {
+      case Action.Kill(Action.Disk disk) -> runKill(execution, action, disk);
+      case Action.Pause _ -> runPause(execution, action);
+      default -> runImpairment(execution, action);
+    }
+    execution.markCompleted(clock.getSeconds());
+  }
+
+  private void runKill(EventExecution execution, Action.OnReplicas action, Action.Disk disk)
+      throws IOException, InterruptedException {
+    List<ReplicaPlan> targets = claimTargetsBySignal(execution, action, LocalReplica::kill);
+    List<LocalReplica> replicas = network.findReplicas(targets);
+    for (LocalReplica replica : replicas) {
+      replica.replaceDisk(disk);
+    }
+    clock.sleepUntil(execution.getEvent().endSeconds());
+    try (StateTracker.Transition _ = tracker.beginTransition()) {
+      startReplicas(replicas);
+      targets.forEach(target -> tracker.startRecovery(target, disk));
+      removeEffect(targets, action);
+    }
+  }
+
+  private void runPause(EventExecution execution, Action.OnReplicas action)
+      throws InterruptedException {
+    List<ReplicaPlan> targets =
+        claimTargetsBySignal(execution, action, replica -> replica.setSuspended(true));
+    try {
+      clock.sleepUntil(execution.getEvent().endSeconds());
+    } finally {
+      try (StateTracker.Transition _ = tracker.beginTransition()) {
+        network.findReplicas(targets).forEach(replica -> replica.setSuspended(false));
+        removeEffect(targets, action);
+      }
+    }
+  }
+
+  /** Signals all targets at once, since each signal waits for a process, and then dates the event. */
+  private List<ReplicaPlan> claimTargetsBySignal(
+      EventExecution execution, Action.OnReplicas action, Consumer<LocalReplica> signal) {
+    return selector.claimTargets(
+        execution,
+        action,
+        targets -> {
+          try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            network.findReplicas(targets).stream()
+                .map(replica -> CompletableFuture.runAsync(() -> signal.accept(replica), executor))
+                .toList()
+                .forEach(CompletableFuture::join);
+          }
+          execution.markStarted(clock.getSeconds());
+        });
+  }
+
+  private void runImpairment(EventExecution execution, Action.OnReplicas action)
+      throws IOException, InterruptedException {
     List<ReplicaPlan> targets = selector.claimTargets(execution, action);
     List<LocalReplica> replicas = network.findReplicas(targets);
     double endSeconds = execution.getEvent().endSeconds();
     switch (action.effect()) {
-      case Action.Kill(Action.Disk disk) -> {
-        killReplicas(replicas, disk, endSeconds);
-        targets.forEach(target -> tracker.startRecovery(target, disk));
-      }
-      case Action.Pause _ -> suspendReplicas(replicas, endSeconds);
       case Action.Slow(double cpuShare) ->
           pausePeriodically(
               replicas, (1 - cpuShare) * SLOW_PERIOD_SECONDS, SLOW_PERIOD_SECONDS, endSeconds);
@@ -61,7 +114,8 @@ final class FaultActions {
         for (LocalReplica replica : replicas) {
           replica.shutDown();
         }
-        startReplicasAt(replicas, endSeconds);
+        clock.sleepUntil(endSeconds);
+        startReplicas(replicas);
       }
       case Action.Corrupt(StateCorruption corruption) -> {
         replicas.forEach(replica -> replica.corruptState(corruption).join());
@@ -69,26 +123,15 @@ final class FaultActions {
       }
       default -> clock.sleepUntil(endSeconds);
     }
+    removeEffect(targets, action);
+  }
+
+  private void removeEffect(List<ReplicaPlan> targets, Action.OnReplicas action) {
     tracker.changeState(
         state -> targets.forEach(target -> state.setEffect(target, action.effect(), false)));
-    execution.markCompleted(clock.getSeconds());
   }
 
-  private void killReplicas(List<LocalReplica> replicas, Action.Disk disk, double endSeconds)
-      throws IOException, InterruptedException {
-    // Each kill waits for an exit, which can outlast the margin that StateTracker gives a fault.
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      replicas.forEach(replica -> executor.execute(replica::kill));
-    }
-    for (LocalReplica replica : replicas) {
-      replica.replaceDisk(disk);
-    }
-    startReplicasAt(replicas, endSeconds);
-  }
-
-  private void startReplicasAt(List<LocalReplica> replicas, double startSeconds)
-      throws IOException, InterruptedException {
-    clock.sleepUntil(startSeconds);
+  private static void startReplicas(List<LocalReplica> replicas) throws IOException {
     for (LocalReplica replica : replicas) {
       replica.start();
     }

@@ -4,7 +4,6 @@ import io.kestrel.testkit.history.AvailabilityInterval;
 import io.kestrel.testkit.network.LocalNetwork;
 import io.kestrel.testkit.network.ReplicaPlan;
 import io.kestrel.testkit.workload.Action;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -16,17 +15,17 @@ import java.util.stream.Stream;
  * it changes which regions can commit, noted for the check of P6. Thread-safe.
  */
 final class StateTracker {
-  /** A fault takes effect a little after it is noted, on other machines a little before too. */
-  private static final long BOUNDARY_MARGIN_MICROS = 250_000;
+  interface Transition extends AutoCloseable {
+    @Override
+    void close();
+  }
 
   private final NetworkState state;
   private final LocalNetwork network;
   private final ImpairmentPlanner planner;
   private final RunClock clock;
-  private final List<AvailabilityInterval> outages = new ArrayList<>();
+  private final OutageIntervals outages;
   private final ServedIntervals servedIntervals;
-  private Availability availability;
-  private long availabilityStartMicros;
 
   StateTracker(
       NetworkState state, LocalNetwork network, ImpairmentPlanner planner, RunClock clock) {
@@ -34,7 +33,7 @@ final class StateTracker {
     this.network = network;
     this.planner = planner;
     this.clock = clock;
-    availability = Availability.evaluate(state);
+    outages = new OutageIntervals(Availability.evaluate(state));
     servedIntervals = new ServedIntervals(state);
   }
 
@@ -44,16 +43,36 @@ final class StateTracker {
 
   /** Applies {@code change}, and waits briefly until the replicas emulate its consequences. */
   void changeState(Consumer<NetworkState> change) {
-    List<CompletableFuture<?>> answers;
-    synchronized (this) {
-      long nowMicros = clock.getMicros();
-      servedIntervals.endRecoveries(nowMicros);
-      change.accept(state);
-      servedIntervals.recordState(nowMicros);
-      noteAvailability(Availability.evaluate(state));
-      answers = planner.impairReplicas(network, state);
+    try (Transition _ = beginTransition()) {
+      List<CompletableFuture<?>> answers;
+      synchronized (this) {
+        recordChange(change);
+        answers = planner.impairReplicas(network, state);
+      }
+      LocalNetwork.awaitAnswers(answers);
     }
-    LocalNetwork.awaitAnswers(answers);
+  }
+
+  /**
+   * Applies {@code change}, and then runs {@code signal}, which brings it about. It changes no
+   * impairment, so it waits for no other replica.
+   */
+  void changeStateBySignal(Consumer<NetworkState> change, Runnable signal) {
+    try (Transition _ = beginTransition()) {
+      recordChange(change);
+      signal.run();
+    }
+  }
+
+  /** Precedes the first step that injects or undoes a fault; see {@link OutageIntervals}. */
+  synchronized Transition beginTransition() {
+    long startMicros = clock.getMicros();
+    outages.beginTransition(startMicros);
+    return () -> endTransition(startMicros);
+  }
+
+  private synchronized void endTransition(long startMicros) {
+    outages.endTransition(startMicros, clock.getMicros());
   }
 
   /** Reports the start of a killed replica, before its fault is removed from the state. */
@@ -63,23 +82,14 @@ final class StateTracker {
 
   /** Returns the outages and the {@link ServedIntervals}, after the last event. */
   synchronized List<AvailabilityInterval> finishIntervals() {
-    return Stream.concat(outages.stream(), servedIntervals.finishIntervals().stream()).toList();
+    return Stream.concat(outages.listIntervals().stream(), servedIntervals.finishIntervals().stream()).toList();
   }
 
-  private void noteAvailability(Availability current) {
-    if (current.equals(availability)) {
-      return;
-    }
+  private synchronized void recordChange(Consumer<NetworkState> change) {
     long nowMicros = clock.getMicros();
-    if (!availability.lostRegions().isEmpty()) {
-      outages.add(
-          new AvailabilityInterval(
-              availabilityStartMicros + BOUNDARY_MARGIN_MICROS,
-              nowMicros - BOUNDARY_MARGIN_MICROS,
-              availability.lostRegions(),
-              availability.healthyRegions()));
-    }
-    availability = current;
-    availabilityStartMicros = nowMicros;
+    servedIntervals.endRecoveries(nowMicros);
+    change.accept(state);
+    servedIntervals.recordState(nowMicros);
+    outages.recordAvailability(Availability.evaluate(state));
   }
 }

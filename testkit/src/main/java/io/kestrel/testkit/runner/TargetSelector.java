@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the voters that an event acts on. Thread-safe. */
 final class TargetSelector {
@@ -22,6 +24,12 @@ final class TargetSelector {
 
   /** Chooses the targets and gives them the action's effect in the {@link NetworkState}. */
   List<ReplicaPlan> claimTargets(EventExecution execution, OnReplicas action) {
+    return claimTargets(execution, action, /* signal= */ null);
+  }
+
+  /** Does the same for an effect that {@code signal} brings about, unless that is null. */
+  List<ReplicaPlan> claimTargets(
+      EventExecution execution, OnReplicas action, @Nullable Consumer<List<ReplicaPlan>> signal) {
     List<ReplicaPlan> voters = tracker.queryState(state -> state.getVoters(action.region()));
     if (voters.isEmpty()) {
       throw new RunFailure("region=" + action.region() + " is not part of the network yet");
@@ -29,12 +37,17 @@ final class TargetSelector {
     String leaderName =
         action.target().dependsOnLeader() ? leaderLocator.findLeaderName(execution, voters) : "";
     List<ReplicaPlan> targets = new ArrayList<>();
-    tracker.changeState(
+    Consumer<NetworkState> change =
         state -> {
           targets.addAll(selectTargets(action, state, leaderName, execution.getRandom()));
           targets.forEach(target -> state.setEffect(target, action.effect(), true));
-        });
-    execution.setTargets(targets);
+          execution.setTargets(targets);
+        };
+    if (signal == null) {
+      tracker.changeState(change);
+    } else {
+      tracker.changeStateBySignal(change, () -> signal.accept(targets));
+    }
     return targets;
   }
 
