@@ -8,7 +8,7 @@
 
 **Fix.** The report has an expiry, 15 s after the later of the last cut's time and the network time. Rules 2 already execute such a command, so no format or rule changes. Under rules 2 a cut-off region's copy still executes, and rules 1 have no expiries.
 
-**What remains, and why it loses nothing.** Members can fail within those 15 s, a lying member can report last at any time, and so can one that has retracted its completeness meanwhile.
+**What remains, and why it loses nothing.** Members can fail within those 15 s, and one can retract its completeness meanwhile. A lying member could [report last at any time](last-ready-report.md).
 The result is the state of a region that fails just after its activation. No release of a disk reads the ledger's flags: a removal and a retirement both ask the voters whether they store the history now.
 A voter with a gap checks no ID, whatever its flag says.
 

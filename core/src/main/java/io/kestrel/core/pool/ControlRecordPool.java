@@ -8,6 +8,8 @@ import io.kestrel.core.chain.VerificationBudgets;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.ClusterStatus;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.ledger.Withdrawals;
 import io.kestrel.protocol.batch.CertifiedBatch;
@@ -39,6 +41,7 @@ public final class ControlRecordPool implements ChainListener {
   private static final int MAX_NONCE_COUNT_PER_SENDER = 16;
   private static final long OVERDUE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
   private static final long NONCE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final long PENDING_HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final SigningContext signing;
   private final ChainStore chains;
@@ -59,6 +62,7 @@ public final class ControlRecordPool implements ChainListener {
   private @Nullable RestartNonce ownNonce;
   private Runnable changeListener = () -> {};
   private int nextClusterIndex;
+  private long nextHeartbeatNanos = Long.MIN_VALUE;
 
   public ControlRecordPool(
       SigningContext signing,
@@ -205,6 +209,22 @@ public final class ControlRecordPool implements ChainListener {
     return complaints.selectEffective(chain.getTip(), networkEpoch).isEmpty()
         ? arrivalNanos
         : Math.min(arrivalNanos, complaints.getLastArrivalNanos());
+  }
+
+  /**
+   * Lets every voter see that this member of a pending cluster responds, which {@link
+   * LivenessCheck} requires for the activation. Called periodically.
+   */
+  public void sendPendingHeartbeats() {
+    ClusterState cluster = ledger.findCluster(chains.getOwnClusterId());
+    long nowNanos = scheduler.getMonotonicNanos();
+    if (cluster != null
+        && cluster.getStatus() == ClusterStatus.PENDING
+        && nowNanos >= nextHeartbeatNanos) {
+      nextHeartbeatNanos = nowNanos + PENDING_HEARTBEAT_NANOS;
+      ControlMessage empty = new ControlMessage(List.of(), List.of(), List.of());
+      ledger.getTopology().clusterIds().forEach(clusterId -> sendToVoters(clusterId, empty));
+    }
   }
 
   /** Drops obsolete records, and sends overdue ones to the leader. Called periodically. */

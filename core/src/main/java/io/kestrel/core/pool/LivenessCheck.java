@@ -4,7 +4,10 @@ import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.merge.MergeRules;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.ClusterStatus;
 import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.command.ActivateRules;
 import io.kestrel.protocol.command.Command;
@@ -26,9 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The preconditions of commands that depend on who responds: a removal leaves a live quorum of
- * voters, a retirement leaves a live majority of clusters, and new rules stop no live cluster. That
- * is one replica's view and not ledger state, so each voter checks it before it votes for a batch
- * with the command.
+ * voters, a retirement leaves a live majority of clusters, a new cluster has a live quorum, and new
+ * rules stop no live cluster. That is one replica's view and not ledger state, so each voter checks
+ * it before it votes for a batch with the command.
  */
 public final class LivenessCheck {
   /** A live cluster certifies several batches per second, even when idle. */
@@ -72,6 +75,9 @@ public final class LivenessCheck {
   public @Nullable String findRefusal(Command command) {
     if (command.scope() instanceof Scope.RegionScope(int clusterId)) {
       return findRemovalRefusal(clusterId, command);
+    }
+    if (command.scope() instanceof Scope.ReplicaScope scope) {
+      return findLastReportRefusal(scope);
     }
     String refusal = findRetirementRefusal(command, this::isLive);
     return refusal != null ? refusal : findActivationRefusal(command);
@@ -129,6 +135,32 @@ public final class LivenessCheck {
         ? null
         : "removing %s would leave responsiveVoterCount=%d, expected at least quorumSize=%d; restore or replace the unresponsive voters first"
             .formatted(removedNames, liveCount, quorumSize);
+  }
+
+  /**
+   * The last member's report activates a pending cluster, and a liar can send it at any time. Its
+   * author always counts, so that it cannot divide the voters by responding to some.
+   */
+  private @Nullable String findLastReportRefusal(Scope.ReplicaScope author) {
+    ClusterState cluster = ledger.findCluster(author.clusterId());
+    if (cluster == null || cluster.getStatus() != ClusterStatus.PENDING) {
+      return null;
+    }
+    int liveCount = 1;
+    for (MemberState member : cluster.getMembers()) {
+      if (!member.getIdentityKey().equals(author.identityKey())) {
+        if (!member.isReady() || !member.isComplete()) {
+          return null;
+        }
+        liveCount += directory.isResponsive(member.getIdentityKey()) ? 1 : 0;
+      }
+    }
+    int memberCount = cluster.getMembers().size();
+    int quorumSize = memberCount - Configuration.computeFaultTolerance(memberCount);
+    return liveCount >= quorumSize
+        ? null
+        : "pending region %s has responsiveMemberCount=%d, expected at least quorumSize=%d"
+            .formatted(cluster.getName(), liveCount, quorumSize);
   }
 
   private @Nullable String findRetirementRefusal(Command command, Predicate<Integer> isLive) {

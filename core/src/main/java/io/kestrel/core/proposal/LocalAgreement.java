@@ -500,6 +500,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   private void monitorLeader() {
     Chain chain = chains.findOwnChain();
     if (engine == null || chain == null) {
+      controlRecords.sendPendingHeartbeats();
       return;
     }
     requests.onTick();

@@ -81,7 +81,9 @@ final class FaultActions {
     }
   }
 
-  /** Signals all targets at once, since each signal waits for a process, and then dates the event. */
+  /**
+   * Signals all targets at once, since each signal waits for a process, and then dates the event.
+   */
   private List<ReplicaPlan> claimTargetsBySignal(
       EventExecution execution, Action.OnReplicas action, Consumer<LocalReplica> signal) {
     return selector.claimTargets(

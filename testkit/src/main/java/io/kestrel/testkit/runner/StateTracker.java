@@ -82,7 +82,9 @@ final class StateTracker {
 
   /** Returns the outages and the {@link ServedIntervals}, after the last event. */
   synchronized List<AvailabilityInterval> finishIntervals() {
-    return Stream.concat(outages.listIntervals().stream(), servedIntervals.finishIntervals().stream()).toList();
+    return Stream.concat(
+            outages.listIntervals().stream(), servedIntervals.finishIntervals().stream())
+        .toList();
   }
 
   private synchronized void recordChange(Consumer<NetworkState> change) {

@@ -46,6 +46,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HandoverTest extends MembershipScenario {
   private Cancellable blockedBackfill;
 
+  /** The network of the member whose reports are withheld. */
+  private Network unfilteredNetwork;
+
   @Test
   void silentVoterIsReleasedOnlyOnceItsSuccessorsStoreTheHistory() {
     startQuietNetwork(4, 4, 4);
@@ -411,30 +414,7 @@ class HandoverTest extends MembershipScenario {
     startQuietNetwork(4);
     var _ = simulation.getOperator().addRegion("nairobi", 4);
     List<SimulatedReplica> members = simulation.getReplicas(1);
-    List<Runnable> delayedReports = new ArrayList<>();
-    members
-        .getFirst()
-        .setHooks(
-            new ServerHooks() {
-              @Override
-              public Environment decorateEnvironment(
-                  Environment environment, ReplicaStorage storage) {
-                Network network = environment.network();
-                return environment.withNetwork(
-                    new InterceptedNetwork(
-                        network,
-                        (peer, topic, message) -> {
-                          if (topic == Topic.CONTROL_RECORDS && reportsReady(message)) {
-                            delayedReports.add(() -> network.send(peer, topic, message));
-                          } else {
-                            network.send(peer, topic, message);
-                          }
-                        }));
-              }
-            });
-    restartReplica(members.getFirst());
-    runUntil("the report", () -> !delayedReports.isEmpty());
-    simulation.runFor(TIME_TO_VOTE);
+    List<Runnable> delayedReports = withholdReadyReports(members.getFirst());
     members.subList(1, 4).forEach(SimulatedReplica::kill);
     simulation.runFor(LONG_OUTAGE);
 
@@ -443,6 +423,49 @@ class HandoverTest extends MembershipScenario {
 
     assertThat(simulation.getNewestLedger().getClusters().get(1).getStatus())
         .isEqualTo(ClusterStatus.PENDING);
+  }
+
+  @Test
+  void lastReportOfALiarActivatesARegionOnlyWhileItsQuorumResponds() {
+    startQuietNetwork(4);
+    var _ = simulation.getOperator().addRegion("nairobi", 4);
+    List<SimulatedReplica> members = simulation.getReplicas(1);
+    SimulatedReplica liar = members.getFirst();
+    var _ = withholdReadyReports(liar);
+    members.subList(2, 4).forEach(SimulatedReplica::kill);
+    simulation.runFor(LONG_OUTAGE);
+    long suspicionCount = getEventCount("leader_suspected");
+
+    assertThat(submitFreshReadyReport(liar)).isEqualTo(ClusterStatus.PENDING);
+    assertThat(getEventCount("leader_suspected")).isEqualTo(suspicionCount);
+
+    members.subList(2, 4).forEach(SimulatedReplica::start);
+    simulation.runFor(LONG_OUTAGE);
+    assertThat(submitFreshReadyReport(liar)).isEqualTo(ClusterStatus.ACTIVE);
+  }
+
+  /** Returns the status of the member's cluster afterwards. */
+  private ClusterStatus submitFreshReadyReport(SimulatedReplica member) {
+    var identityKey = member.getMember().identityKey();
+    Command report =
+        new Command(
+            new Scope.ReplicaScope(1, identityKey),
+            simulation.getNewestLedger().findMember(1, identityKey).getNextSequence(),
+            List.of(new ReplicaOperation.ReportReady()));
+    SigningContext signing =
+        new SigningContext(FastSignatureScheme.INSTANCE, simulation.getGenesis().getNetworkId());
+    PrivateKey key = simulation.getKeys().getIdentityKey(member.getName());
+    ControlMessage message =
+        new ControlMessage(
+            List.of(SignedCommand.createSigned(signing, report, List.of(key)).toEncodedCommand()),
+            List.of(),
+            List.of());
+    for (SimulatedReplica voter : simulation.getReplicas(0)) {
+      unfilteredNetwork.send(
+          voter.getMember().identityKey(), Topic.CONTROL_RECORDS, message.toBytes());
+    }
+    simulation.runFor(TIME_TO_VOTE);
+    return simulation.getNewestLedger().getClusters().get(1).getStatus();
   }
 
   @ParameterizedTest
@@ -572,6 +595,33 @@ class HandoverTest extends MembershipScenario {
     }
     Encodable undated = writer -> writer.writeList(proofs);
     return undated.toBytes();
+  }
+
+  /** Returns the tasks that send the reports, once the other members have reported. */
+  private List<Runnable> withholdReadyReports(SimulatedReplica member) {
+    List<Runnable> delayedReports = new ArrayList<>();
+    member.setHooks(
+        new ServerHooks() {
+          @Override
+          public Environment decorateEnvironment(Environment environment, ReplicaStorage storage) {
+            Network network = environment.network();
+            unfilteredNetwork = network;
+            return environment.withNetwork(
+                new InterceptedNetwork(
+                    network,
+                    (peer, topic, message) -> {
+                      if (topic == Topic.CONTROL_RECORDS && reportsReady(message)) {
+                        delayedReports.add(() -> network.send(peer, topic, message));
+                      } else {
+                        network.send(peer, topic, message);
+                      }
+                    }));
+          }
+        });
+    restartReplica(member);
+    runUntil("the report", () -> !delayedReports.isEmpty());
+    simulation.runFor(TIME_TO_VOTE);
+    return delayedReports;
   }
 
   private static boolean reportsReady(byte[] message) {

@@ -1,0 +1,22 @@
+# A liar's last report activated a region whose members were down
+
+**Found by** a model-run review of [the report's expiry](delayed-ready-report.md), and reproduced in the simulator.
+
+**Symptom.** A lying member of a pending region withheld its `report_ready`, and signed a new one after the others had stopped. The region became active, and the network of two regions had no majority.
+
+**Cause.** Only the author of the last report checked that the others were running.
+
+**Options.**
+
+| option | result |
+| --- | --- |
+| Let the `ready` flags expire | Needs a rules version, and entries for as long as a region is pending. |
+| Voters require every member to respond | A liar that responds to some voters divides them, and so replaces their leaders. |
+| Voters require a quorum, of which the author always counts (chosen) | Acts under every rules version. While the correct members run, no liar has a say. |
+
+**Fix.** A member of a pending region sends every voter an empty control message twice a second. `LivenessCheck` admits a member's command, once all the others are ready and complete, only while a quorum responds.
+
+**Cost.** Pending members connect to all voters. Those of 0.4.0 send no such messages, so they must be upgraded before upgraded voters activate their region.
+While a correct member is down, a second liar that responds to some voters can cost the ordering region views, until the operators cancel the pending one.
+
+**Test.** `HandoverTest.lastReportOfALiarActivatesARegionOnlyWhileItsQuorumResponds`.
