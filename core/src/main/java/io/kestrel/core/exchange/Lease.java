@@ -17,6 +17,10 @@ final class Lease {
   static final int MIN_WINDOW_BATCH_COUNT = 16;
 
   private static final int MAX_WINDOW_BATCH_COUNT = 512;
+
+  /** The link may have become thinner since the last measurement. */
+  private static final int MAX_RESTART_WINDOW_BATCH_COUNT = 64;
+
   private static final long WINDOW_NANOS = TimingPolicy.DEFAULT.leaseNanos() / 2;
 
   /** A local subscriber gets every new batch, and fetches what it lacks. */
@@ -34,6 +38,11 @@ final class Lease {
   private boolean current;
   private boolean spareCapacity;
   private long previousPeriodBatchCount;
+
+  /** The window when the subscriber last advanced. A gap stops it, and says nothing of the link. */
+  private long restartWindowBatchCount;
+
+  private long minWindowBatchCount = MIN_WINDOW_BATCH_COUNT;
   private long pushEndNanos = Long.MIN_VALUE;
   private long lastStatusNanos = Long.MIN_VALUE;
 
@@ -48,6 +57,7 @@ final class Lease {
   }
 
   void renewSubscription(ExchangeMessage.Subscribe subscribe, Chain chain, long nowNanos) {
+    long previousHeldHeight = heldHeight;
     heldHeight = Math.min(subscribe.heldHeight(), chain.getHeight());
     streamStartNanos = content == Content.BATCHES ? streamStartNanos : nowNanos;
     if (content != Content.BATCHES || subscribe.streamId() > streamId) {
@@ -56,9 +66,14 @@ final class Lease {
       streamId = subscribe.streamId();
       periodStartHeight = heldHeight;
       previousPeriodBatchCount = 0;
+      if (content == Content.BATCHES) {
+        minWindowBatchCount = Math.max(MIN_WINDOW_BATCH_COUNT, restartWindowBatchCount);
+        periodEndNanos = nowNanos + WINDOW_NANOS;
+      }
     }
 
     if (nowNanos >= periodEndNanos) {
+      minWindowBatchCount = MIN_WINDOW_BATCH_COUNT;
       periodEndNanos = nowNanos + WINDOW_NANOS;
       previousPeriodBatchCount = heldHeight - periodStartHeight;
       periodStartHeight = heldHeight;
@@ -67,8 +82,11 @@ final class Lease {
     windowBatchCount =
         Math.clamp(
             Math.max(3 * receivedCount / 2, countRecentBatches(chain, nowNanos)),
-            MIN_WINDOW_BATCH_COUNT,
+            minWindowBatchCount,
             MAX_WINDOW_BATCH_COUNT);
+    if (heldHeight > previousHeldHeight) {
+      restartWindowBatchCount = Math.min(windowBatchCount, MAX_RESTART_WINDOW_BATCH_COUNT);
+    }
     // A chain can speed up fiftyfold between two renewals, so a current stream has no limit.
     current = local || heldHeight + windowBatchCount >= chain.getHeight();
     content = subscribe.content();
