@@ -117,6 +117,8 @@ public final class ArchiveSync {
       expiredDataReadBack = null;
     }
     certifier.onTick(isReady, findings.listDamagedRanges());
+    // Nobody asks the uploader for a signature, so it would not notice the missing versions.
+    certifier.listUploadedRanges().forEach(monitor::checkVersions);
   }
 
   /**

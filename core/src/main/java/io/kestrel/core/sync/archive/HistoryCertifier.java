@@ -74,6 +74,13 @@ final class HistoryCertifier {
             .orElse(null);
   }
 
+  /** Returns the own finished uploads that are not recorded yet. */
+  List<ArchivedRange> listUploadedRanges() {
+    return proposalsByStart.values().stream()
+        .flatMap(proposal -> Stream.ofNullable(proposal.findUploadedRange()))
+        .toList();
+  }
+
   /** Returns why this replica's uploads fail; empty if they do not. */
   String getProblem() {
     if (damagedUploadCount > 1) {

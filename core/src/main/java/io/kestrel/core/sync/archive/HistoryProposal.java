@@ -91,6 +91,10 @@ final class HistoryProposal {
     return upload == null ? "" : upload.getProblem();
   }
 
+  @Nullable ArchivedRange findUploadedRange() {
+    return upload == null ? null : upload.findUploadedRange();
+  }
+
   boolean awaitsRetry() {
     return upload != null && upload.awaitsRetry();
   }
