@@ -38,7 +38,8 @@ public final class LogRecovery {
 
   /**
    * Returns whether the log has every record that was synced, also by the {@link
-   * DurableAddressFile} in {@code parent}.
+   * DurableAddressFile} in {@code parent}. A start acknowledges damage before it has fetched
+   * anything, so that damage counts until a snapshot has pruned it.
    *
    * @param directory null if it is lost
    */
@@ -47,7 +48,9 @@ public final class LogRecovery {
     LogRecovery recovery =
         directory == null ? new LogRecovery((_, _) -> {}) : scanFiles(directory, (_, _) -> {});
     recovery.requireDurable(durableAddress);
-    return recovery.listNewDamage().isEmpty();
+    return recovery.listNewDamage().isEmpty()
+        && recovery.acknowledgedRanges.stream()
+            .allMatch(range -> range.endAddress() <= recovery.pruneAddress);
   }
 
   private static LogRecovery scanFiles(Directory directory, RecordVisitor visitor) {

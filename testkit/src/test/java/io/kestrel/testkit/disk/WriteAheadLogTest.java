@@ -1,5 +1,6 @@
 package io.kestrel.testkit.disk;
 
+import io.kestrel.storage.log.LogRecovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -203,6 +204,23 @@ class WriteAheadLogTest {
     long lostAddress = appended.lastKey();
     assertThat(appendAndSync(harness, replay.log(), 10)).isGreaterThan(lostAddress);
     assertThat(replayLog(harness.openStorage()).isIntact()).isTrue();
+  }
+
+  @Test
+  void acknowledgedLossLeavesTheLogIncompleteUntilItIsPruned() {
+    StorageHarness harness = writeThreeFiles();
+    Directory directory = getLogDirectory(harness.disk);
+    directory.delete(directory.listFiles(".log").getLast());
+    WriteAheadLog log = replayLog(harness.openStorage()).log();
+    log.acknowledgeDamage();
+    long address = appendAndSync(harness, log, 10);
+    assertThat(LogRecovery.isComplete(harness.disk.getRoot(), directory)).isFalse();
+
+    log.prune(address);
+    appendAndSync(harness, log, 10);
+    appendAndSync(harness, log, 10);
+
+    assertThat(LogRecovery.isComplete(harness.disk.getRoot(), directory)).isTrue();
   }
 
   @Test
