@@ -8,6 +8,8 @@ import io.kestrel.protocol.command.ArchiveLocation;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class TimeLimitedObjectStoreTest extends ObjectStoreContract {
@@ -28,6 +30,7 @@ class TimeLimitedObjectStoreTest extends ObjectStoreContract {
 
   @Test
   void hungStoreFailsEachCallAndKeepsABoundedNumberOfThreads() {
+    AtomicLong nowNanos = new AtomicLong();
     CountDownLatch release = new CountDownLatch(1);
     var hungStore =
         (ObjectStore)
@@ -38,7 +41,8 @@ class TimeLimitedObjectStoreTest extends ObjectStoreContract {
                   release.await();
                   return 1L;
                 });
-    ObjectStore store = new TimeLimitedObjectStore(hungStore, "/hung", Duration.ofMillis(10));
+    ObjectStore store =
+        new TimeLimitedObjectStore(hungStore, "/hung", Duration.ofMillis(10), nowNanos::get);
 
     try {
       for (int count = 0; count < TimeLimitedObjectStore.MAX_OVERDUE_CALL_COUNT; count++) {
@@ -47,6 +51,45 @@ class TimeLimitedObjectStoreTest extends ObjectStoreContract {
             .hasMessageContaining("location=/hung has not responded within");
       }
       assertThatThrownBy(() -> store.getSize("owner")).hasMessageContaining("earlier calls");
+    } finally {
+      release.countDown();
+    }
+  }
+
+  @Test
+  void storeWorksAgainAlthoughItsEarlierCallsStayBlocked() {
+    AtomicLong nowNanos = new AtomicLong();
+    CountDownLatch release = new CountDownLatch(1);
+    var remountedStore =
+        (ObjectStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ObjectStore.class},
+                (_, _, arguments) -> {
+                  if (arguments[0].equals("blocked")) {
+                    release.await();
+                  }
+                  return 1L;
+                });
+    ObjectStore store =
+        new TimeLimitedObjectStore(remountedStore, "/hung", Duration.ofSeconds(3), nowNanos::get);
+
+    try {
+      try (var callers = Executors.newVirtualThreadPerTaskExecutor()) {
+        for (int count = 0; count < TimeLimitedObjectStore.MAX_OVERDUE_CALL_COUNT; count++) {
+          var _ = callers.submit(() -> store.getSize("blocked"));
+        }
+      }
+      assertThatThrownBy(() -> store.getSize("owner")).hasMessageContaining("earlier calls");
+
+      nowNanos.addAndGet(Duration.ofSeconds(10).toNanos());
+
+      assertThat(store.getSize("owner")).isOne();
+      assertThat(store.getSize("owner")).as("the call after the trial").isOne();
+      assertThatThrownBy(() -> store.getSize("blocked"))
+          .as("the object's own trial")
+          .hasMessageContaining("has not responded within");
+      assertThatThrownBy(() -> store.getSize("blocked")).hasMessageContaining("earlier calls");
     } finally {
       release.countDown();
     }

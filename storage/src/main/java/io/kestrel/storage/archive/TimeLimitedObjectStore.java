@@ -5,14 +5,16 @@ import io.kestrel.protocol.VerificationException;
 import io.kestrel.storage.disk.ByteRangeSource;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +36,20 @@ final class TimeLimitedObjectStore implements ObjectStore {
   private final ObjectStore store;
   private final String location;
   private final Duration timeout;
-  private final AtomicInteger overdueCallCount = new AtomicInteger();
+  private final LongSupplier clock;
+
+  /** The blocked calls since the store's last success. */
+  private final OverdueCalls overdueCalls = new OverdueCalls(MAX_OVERDUE_CALL_COUNT);
+
+  /** The same for each name, since one object can hang in a store that responds. */
+  private final Map<String, OverdueCalls> overdueCallsByName = new ConcurrentHashMap<>();
 
   TimeLimitedObjectStore(ObjectStore store, String location, Duration timeout) {
+    this(store, location, timeout, System::nanoTime);
+  }
+
+  TimeLimitedObjectStore(ObjectStore store, String location, Duration timeout, LongSupplier clock) {
+    this.clock = clock;
     this.store = store;
     this.location = location;
     this.timeout = timeout;
@@ -44,30 +57,32 @@ final class TimeLimitedObjectStore implements ObjectStore {
 
   @Override
   public long getSize(String name) {
-    return callStore(timeout, () -> store.getSize(name));
+    return callStore(name, timeout, () -> store.getSize(name));
   }
 
   @Override
   public byte @Nullable [] readRange(String name, long offset, int length) {
-    return callStore(timeout, () -> Optional.ofNullable(store.readRange(name, offset, length)))
+    return callStore(
+            name, timeout, () -> Optional.ofNullable(store.readRange(name, offset, length)))
         .orElse(null);
   }
 
   @Override
   public String createObject(String name, ByteRangeSource content) {
     return callStore(
-        timeout.multipliedBy(LONG_TIMEOUT_FACTOR), () -> store.createObject(name, content));
+        name, timeout.multipliedBy(LONG_TIMEOUT_FACTOR), () -> store.createObject(name, content));
   }
 
   @Override
   public boolean isWriteOnce() {
-    return callStore(timeout, store::isWriteOnce);
+    return callStore("", timeout, store::isWriteOnce);
   }
 
   @Override
   public void requireDurable(String name) {
     var _ =
         callStore(
+            name,
             timeout,
             () -> {
               store.requireDurable(name);
@@ -77,19 +92,27 @@ final class TimeLimitedObjectStore implements ObjectStore {
 
   @Override
   public List<String> listNames(String prefix) {
-    return callStore(timeout.multipliedBy(LONG_TIMEOUT_FACTOR), () -> store.listNames(prefix));
+    return callStore(
+        prefix, timeout.multipliedBy(LONG_TIMEOUT_FACTOR), () -> store.listNames(prefix));
   }
 
-  private <T> T callStore(Duration callTimeout, Supplier<T> call) {
-    if (overdueCallCount.get() >= MAX_OVERDUE_CALL_COUNT) {
+  private <T> T callStore(String name, Duration callTimeout, Supplier<T> call) {
+    OverdueCalls namedCalls = overdueCallsByName.get(name);
+    if ((namedCalls != null && !namedCalls.admitCall(clock.getAsLong()))
+        || !overdueCalls.admitCall(clock.getAsLong())) {
       throw createFailure("has not responded to earlier calls", null);
     }
     CompletableFuture<T> result = CompletableFuture.supplyAsync(call, EXECUTOR);
     try {
-      return result.get(callTimeout.toNanos(), TimeUnit.NANOSECONDS);
+      T value = result.get(callTimeout.toNanos(), TimeUnit.NANOSECONDS);
+      overdueCalls.forgetCalls();
+      overdueCallsByName.remove(name);
+      return value;
     } catch (TimeoutException exception) {
-      overdueCallCount.incrementAndGet();
-      var _ = result.whenComplete((_, _) -> overdueCallCount.decrementAndGet());
+      overdueCalls.addCall(result, clock.getAsLong());
+      overdueCallsByName
+          .computeIfAbsent(name, _ -> new OverdueCalls(MAX_OVERDUE_CALL_COUNT))
+          .addCall(result, clock.getAsLong());
       throw createFailure("has not responded within " + callTimeout.toSeconds() + " s", exception);
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();

@@ -1,6 +1,5 @@
 package io.kestrel.testkit.disk;
 
-import io.kestrel.storage.log.LogRecovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import io.kestrel.storage.disk.DiskFile;
 import io.kestrel.storage.disk.Frames;
 import io.kestrel.storage.disk.StorageThreads;
 import io.kestrel.storage.log.FileLog;
+import io.kestrel.storage.log.LogRecovery;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
