@@ -219,6 +219,18 @@ public final class IdentityTraffic {
                 .withAlternateId(payment.transfer.alternateId()));
     paymentsByKey.put(correctionId, payment);
     answeredKeys.add(correctionId);
+    // It signs this if either key was first added with other content, and not as a UETR.
+    for (UUID addedKey : listKeys(payment.transfer)) {
+      UUID derivedId = UetrLinks.deriveCorrectionId(addedKey);
+      simulation
+          .getBanks()
+          .recordSigned(
+              createForm(form, derivedId, form.amount())
+                  .withAlternateId(addedKey)
+                  .withDerivedId(true));
+      paymentsByKey.put(derivedId, payment);
+      answeredKeys.add(derivedId);
+    }
     openCallCount++;
     simulation
         .getBanks()
