@@ -10,6 +10,8 @@
 
 A message or a file learns its keys during the call. It relies on the baseline alone, which a profile's state file provides; a file's rows keep their own deadlines. Both repeat refused rows, so a row gets a new baseline after its own refusal, unless another caller has refused it too. Another refusal within the same sync can still be missed.
 
+**A regression.** A repeated pacs.004 spent its deadline on the returns that were recorded, two reads each in sequence, and stopped making progress. An independent, model-run test found that. Those are now looked up concurrently; only that test's script covers it.
+
 **Cost.** A call that never sent its transfer now ends as refused (503), where a read's timeout gave 504. In an outage, a retry of a return that only another state file has sent is refused, like that of a payment. A large message of follow-ups ends at the timeout, with the rest pending.
 
 **Test.** `CallLifecycleTest` runs every operation through an outage, a deadline, a concurrent retry, a cancelled future and a failing signer, and fails for an operation that it does not list. Across processes: `OpenSubmissionTest.doesNotSendAnIdThatAnotherProcessRefusedDuringItsCallsRead` and `runRepeatsItsRefusedIdUnlessAnotherProcessRefusedIt`.

@@ -8,6 +8,8 @@
 
 **Fix.** While f + 1 voters lack a live quorum, `WRONG_REGION`, `UNKNOWN_BANK`, `UNKNOWN_KEY` and `NOT_MIGRATED` from that check become `BEHIND`.
 
+A healthy successor can be a moment behind too, which `CurrentReadTest.givesAMovedBankNoReceiptWhileItsRetiredHomeConfirmsReads` showed. So `WRONG_REGION` counts only if the voters repeat it after a current head. That delays a true one by one read.
+
 **What remains.** Voters notice that they are cut off only after about 2 s. A key that no voter knows fails the session before this check.
 
 **Cost.** A real mistake of that kind is named in the detail only, until the outage ends.

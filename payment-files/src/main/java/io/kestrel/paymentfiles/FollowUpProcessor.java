@@ -14,14 +14,18 @@ import io.kestrel.paymentfiles.iso20022.TransactionStatus;
 import io.kestrel.paymentfiles.iso20022.TransactionStatus.State;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -42,6 +46,8 @@ final class FollowUpProcessor {
       return new Step(Entry.NO_POSITION, () -> status);
     }
   }
+
+  private static final Duration RECORDED_RETURN_TIMEOUT = Duration.ofSeconds(3);
 
   private final BankClient bank;
   private final FollowUpBindings bindings;
@@ -178,12 +184,36 @@ final class FollowUpProcessor {
         order.returnId().isEmpty() ? "amount=" + amount.minorUnits() : "id=" + order.returnId();
     TransferReceipt payment =
         bindOriginal(order, "return," + name, original -> deriveId("return", original, name));
-    return new Step(
-        payment.getPosition(),
-        () -> returnPayment(order, payment, deriveId("return", payment, name)));
+    UUID id = deriveId("return", payment, name);
+    TransferReceipt recorded = findRecordedEntry(id);
+    return new Step(payment.getPosition(), () -> returnPayment(order, payment, id, recorded));
   }
 
-  private TransactionStatus returnPayment(FollowUp order, TransferReceipt payment, UUID id) {
+  /**
+   * An original's returns run in sequence, so a repeated message must find the recorded ones before
+   * its deadline without that. After a failure, the return itself looks the ID up.
+   */
+  private @Nullable TransferReceipt findRecordedEntry(UUID id) {
+    BankClient client = bank.withTimeout(RECORDED_RETURN_TIMEOUT);
+    try {
+      return Retries.awaitRead(() -> client.findEntries(List.of(id)), client.getTimeout())
+          .value()
+          .get(id);
+    } catch (CompletionException _) {
+      return null;
+    }
+  }
+
+  private static boolean isSameReturn(
+      Transfer recorded, long originalPosition, long amount, byte[] reference) {
+    return recorded.action() instanceof Action.Return action
+        && action.originalPosition() == originalPosition
+        && recorded.amount() == amount
+        && Arrays.equals(recorded.reference(), reference);
+  }
+
+  private TransactionStatus returnPayment(
+      FollowUp order, TransferReceipt payment, UUID id, @Nullable TransferReceipt recorded) {
     TransferReceipt credit = incoming.readLatestEntry(payment);
     FollowUp.Amount amount = requireNonNull(order.returnedAmount());
     if (credit.getResult() != ResultCode.OK) {
@@ -204,15 +234,24 @@ final class FollowUpProcessor {
             "another transaction of the message is the same return; give each its own RtrId");
       }
     }
+    byte[] reference = order.code().getBytes(UTF_8);
     Outcome outcome =
         awaitOutcome(
             () ->
-                bank.returnTransfer(
-                    id,
-                    credit.getPosition(),
-                    amount.minorUnits(),
-                    order.code().getBytes(UTF_8),
-                    bank.getRecoveryCount()));
+                recorded != null
+                        && recorded.getResult() == ResultCode.OK
+                        && isSameReturn(
+                            recorded.getTransfer(),
+                            credit.getPosition(),
+                            amount.minorUnits(),
+                            reference)
+                    ? CompletableFuture.completedFuture(new Outcome.Saved(recorded))
+                    : bank.returnTransfer(
+                        id,
+                        credit.getPosition(),
+                        amount.minorUnits(),
+                        reference,
+                        bank.getRecoveryCount()));
     // After a conflict, a later transaction may be the one that the ledger has under this ID.
     if (!(outcome instanceof Outcome.Conflict)) {
       synchronized (returnCounts) {

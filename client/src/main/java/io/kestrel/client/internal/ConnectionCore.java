@@ -173,6 +173,7 @@ public final class ConnectionCore {
             refusals,
             follower,
             new HistoryCheck(scheduler, trustedState, follower, absenceBasis),
+            absenceBasis,
             settings);
 
     mayHaveHistory = !new Rules(genesis.getGenesisAt(0).getRulesVersion()).hasPaymentIdentity();

@@ -6,6 +6,9 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Signer;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.internal.session.Failures;
+import io.kestrel.core.api.call.LedgerLookups;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.runtime.Cancellable;
@@ -147,6 +150,23 @@ class BankMoveTest {
     simulation.runFor(Duration.ofMillis(500));
 
     assertSavedAt(FIRST_HOME, banks.submit(BANK, transfer));
+  }
+
+  @Test
+  void retiredHomeReportsItsBanksAsMoved() {
+    int otherBankId = SimulatedBanks.getFirstBankId(0);
+    assertThat(
+            simulation.await(
+                "the retirement", simulation.getOperator().retireRegion(FIRST_HOME, 2), TIMEOUT))
+        .isEqualTo(ResultCode.OK);
+    simulation.runFor(Duration.ofSeconds(1));
+    Ledger ledger = simulation.getNewestLedger();
+
+    // A client repeats a call after a temporary failure, at the successor once it knows that.
+    assertThat(LedgerLookups.findWrongRegion(ledger, BANK, FIRST_HOME))
+        .matches(failure -> !Failures.isPermanent(failure));
+    assertThat(LedgerLookups.findWrongRegion(ledger, otherBankId, 2))
+        .matches(Failures::isPermanent);
   }
 
   @Test

@@ -17,6 +17,7 @@ import io.kestrel.protocol.transfer.Transfer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
@@ -64,6 +65,7 @@ public final class Submitter {
   private final RefusalCheck refusals;
   private final PaymentFollower follower;
   private final HistoryCheck historyCheck;
+  private final AbsenceBasis absenceBasis;
   private final ClientSettings settings;
   private final Outcome limitRefusal;
 
@@ -84,6 +86,9 @@ public final class Submitter {
   /** Banks that wait for their own {@link BankWindow}. */
   private final Set<BankQueue> limitedBanks = new LinkedHashSet<>();
 
+  /** Banks whose admission is checked a second time. */
+  private final Set<BankQueue> recheckedBanks = new HashSet<>();
+
   private boolean isSendScheduled;
 
   public Submitter(
@@ -96,6 +101,7 @@ public final class Submitter {
       RefusalCheck refusals,
       PaymentFollower follower,
       HistoryCheck historyCheck,
+      AbsenceBasis absenceBasis,
       ClientSettings settings) {
     this.scheduler = scheduler;
     this.connectionExecutor = connectionExecutor;
@@ -106,6 +112,7 @@ public final class Submitter {
     this.refusals = refusals;
     this.follower = follower;
     this.historyCheck = historyCheck;
+    this.absenceBasis = absenceBasis;
     this.settings = settings;
     this.limitRefusal =
         new Outcome.Refused(
@@ -363,8 +370,11 @@ public final class Submitter {
                     scheduler,
                     router,
                     session,
-                    () -> flushBank(bank),
-                    failure -> refuseQueue(bank, failure))
+                    () -> {
+                      recheckedBanks.remove(bank);
+                      flushBank(bank);
+                    },
+                    failure -> handleRejection(bank, failure))
             ? RequestTracker.selectLink(session, bank)
             : null;
     if (session == null
@@ -397,6 +407,26 @@ public final class Submitter {
         && !bank.canLingerBeforeHistoryCheck(settings.maxTransfersPerRequest())) {
       readyBanks.add(bank);
     }
+  }
+
+  /**
+   * The voters may be a moment behind the entry that makes them the bank's home. So {@code
+   * WRONG_REGION} counts only if they repeat it after a current head.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void handleRejection(BankQueue bank, Failure cause) {
+    if (cause.getCode() != ErrorCode.WRONG_REGION || !recheckedBanks.add(bank)) {
+      recheckedBanks.remove(bank);
+      refuseQueue(bank, cause);
+      return;
+    }
+    absenceBasis
+        .readCoverage(bank, coverage -> false)
+        .whenComplete(
+            (coverage, failure) -> {
+              bank.resetAdmission();
+              flushBank(bank);
+            });
   }
 
   private void refuseQueue(BankQueue bank, Failure cause) {

@@ -6,6 +6,7 @@ import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
+import io.kestrel.protocol.entry.Entry;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up what a call names in the executed ledger, and says why it cannot be used. */
@@ -48,11 +49,14 @@ public final class LedgerLookups {
     if (homeClusterId == clusterId) {
       return null;
     }
+    // A call that waited here during the retirement is repeated at the successor.
+    boolean isRetired =
+        ledger.getClusters().get(clusterId).getRetirementPosition() != Entry.NO_POSITION;
     String region = ledger.getClusters().get(homeClusterId).getName();
     return Failure.newBuilder()
         .setCode(ErrorCode.WRONG_REGION)
         .setHomeClusterId(homeClusterId)
-        .setBankMoved(requireBank(ledger, bankId).homeGeneration() > 0)
+        .setBankMoved(requireBank(ledger, bankId).homeGeneration() > 0 || isRetired)
         .setMessage(
             "bankId=%d has its home in region=%s (clusterId=%d), not clusterId=%d; connect there"
                 .formatted(bankId, region, homeClusterId, clusterId))
