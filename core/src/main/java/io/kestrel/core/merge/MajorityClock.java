@@ -24,14 +24,22 @@ public final class MajorityClock {
   /** Exceeds the time for which a resumed leader dates its batches just after their parents. */
   private static final long ANCHOR_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A chain without a batch for this long is taken to be down. */
+  private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** The time that the last batches of such a chain are taken to have needed to arrive. */
+  private static final long MAX_DELAY_MILLIS = 500;
+
   /**
    * The bound for one foreign chain.
    *
    * @param header the recent header with the lowest timestamp relative to {@code importedLink}
    * @param importedLink the newest own batch that {@code header} imports, or else the oldest held
    * @param anchor an earlier batch of the foreign chain, whose extrapolation is a lower bound
+   * @param lastLink the foreign chain's newest batch
    */
-  private record Sample(BatchHeader header, ChainLink importedLink, ChainLink anchor) {
+  private record Sample(
+      BatchHeader header, ChainLink importedLink, ChainLink anchor, ChainLink lastLink) {
     long getOffsetMillis() {
       return header.timestampMillis() - importedLink.getHeader().timestampMillis();
     }
@@ -45,6 +53,12 @@ public final class MajorityClock {
 
     /** Own chain time can stand still, and a link can arrive late, so the later result counts. */
     long computeTimeMillis(long monotonicNanos, long ownTimeMillis) {
+      if (!anchor.isRestored() && monotonicNanos - lastLink.getArrivalNanos() > SILENCE_NANOS) {
+        // No later header can correct a sample that an outage of this region has inflated.
+        return Math.max(
+                extrapolateTime(anchor, monotonicNanos), extrapolateTime(lastLink, monotonicNanos))
+            + MAX_DELAY_MILLIS;
+      }
       long timeMillis = ownTimeMillis + getOffsetMillis();
       if (!importedLink.isRestored()) {
         timeMillis =
@@ -86,8 +100,26 @@ public final class MajorityClock {
     for (int index = 0; index < samples.size(); index++) {
       timesMillis[index] = samples.get(index).computeTimeMillis(monotonicNanos, ownTimeMillis);
     }
-    timesMillis[samples.size()] = ownTimeMillis - executor.getLeadMillis(own.getClusterId());
+    timesMillis[samples.size()] = ownTimeMillis;
     return DayHistory.selectMajorityTime(timesMillis);
+  }
+
+  /** Returns whether a majority's executed batches were built after {@code monotonicNanos}. */
+  public boolean hasExecutedMajorityAfter(Topology topology, long monotonicNanos) {
+    Chain own = chains.findOwnChain();
+    if (own == null) {
+      return false;
+    }
+    long importedHeight =
+        MergeRules.findMajorityValue(
+            topology,
+            clusterId ->
+                chains
+                    .getChain(clusterId)
+                    .getHeader(executor.getExecutedHeight(clusterId))
+                    .getCoveredHeight(own.getClusterId()));
+    return own.holdsHeight(importedHeight)
+        && own.getLink(importedHeight).getArrivalNanos() > monotonicNanos;
   }
 
   private void updateSamples(Topology topology, Chain own) {
@@ -109,10 +141,10 @@ public final class MajorityClock {
 
   private static Sample selectSample(Chain foreign, Chain own) {
     ChainLink anchor = findAnchor(foreign);
-    Sample best = createSample(foreign.getTip().header(), own, anchor);
+    Sample best = createSample(foreign, foreign.getHeight(), own, anchor);
     long minHeight = Math.max(foreign.getHeight() - SAMPLE_COUNT + 1, foreign.getBaseHeight());
     for (long height = foreign.getHeight() - 1; height >= minHeight; height--) {
-      Sample sample = createSample(foreign.getHeader(height), own, anchor);
+      Sample sample = createSample(foreign, height, own, anchor);
       if (sample.isUpperBound() && sample.getOffsetMillis() < best.getOffsetMillis()) {
         best = sample;
       }
@@ -120,12 +152,14 @@ public final class MajorityClock {
     return best;
   }
 
-  private static Sample createSample(BatchHeader header, Chain own, ChainLink anchor) {
+  private static Sample createSample(Chain foreign, long height, Chain own, ChainLink anchor) {
+    BatchHeader header = foreign.getHeader(height);
     long importedHeight = header.getCoveredHeight(own.getClusterId());
     return new Sample(
         header,
         own.getLink(Math.clamp(importedHeight, own.getBaseHeight(), own.getHeight())),
-        anchor);
+        anchor,
+        foreign.getLastLink());
   }
 
   /**

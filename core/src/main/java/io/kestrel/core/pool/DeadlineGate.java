@@ -20,6 +20,9 @@ final class DeadlineGate {
   /** A leader gets a request later than its followers, and has other samples of the clocks. */
   private static final long FOLLOWER_MARGIN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** After an outage, the other regions may resume this much later than the first majority. */
+  private static final long RESUMPTION_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+
   private final ChainStore chains;
   private final CutExecutor executor;
   private final Ledger ledger;
@@ -37,8 +40,7 @@ final class DeadlineGate {
   /** Returns since when a batch may hold the request, or {@link Long#MAX_VALUE} if it may not. */
   long getReleaseNanos(PendingRequest pending, boolean following) {
     if (pending.deadlineReleaseNanos == Long.MAX_VALUE
-        && isDecided(
-            pending.request, pending.arrivalNanos + (following ? FOLLOWER_MARGIN_NANOS : 0))) {
+        && isReleased(pending, pending.arrivalNanos + (following ? FOLLOWER_MARGIN_NANOS : 0))) {
       pending.deadlineReleaseNanos =
           pending.wasDeferredForDeadline ? scheduler.getMonotonicNanos() : pending.arrivalNanos;
     }
@@ -46,21 +48,41 @@ final class DeadlineGate {
     return pending.deadlineReleaseNanos;
   }
 
-  private boolean isDecided(Request request, long arrivalNanos) {
+  /**
+   * While a region is down, the network time can stay slow for longer than a request lives. So a
+   * request with other transfers waits only until the regions that respond have dated a cut.
+   */
+  private boolean isReleased(PendingRequest pending, long arrivalNanos) {
+    int doubtfulCount = countDoubtfulTransfers(pending.request, arrivalNanos);
+    if (doubtfulCount == 0) {
+      return true;
+    }
+    if (doubtfulCount == pending.request.getTransferCount()
+        || !clock.hasExecutedMajorityAfter(ledger.getTopology(), arrivalNanos)) {
+      return false;
+    }
+    long nowNanos = scheduler.getMonotonicNanos();
+    pending.majorityExecutedNanos = Math.min(pending.majorityExecutedNanos, nowNanos);
+    return nowNanos - pending.majorityExecutedNanos >= RESUMPTION_GRACE_NANOS;
+  }
+
+  private int countDoubtfulTransfers(Request request, long arrivalNanos) {
     // The next batch executes at this time or later, so each earlier deadline fails.
     long passedMillis =
         Math.max(
             executor.getNetworkTimeMillis(),
             chains.getChainTimeMillis() - executor.getLeadMillis(chains.getOwnClusterId()));
-    long deadlineMillis = Long.MAX_VALUE;
+    int doubtfulCount = 0;
     for (int index = 0; index < request.getTransferCount(); index++) {
       if (request.getKind(index).usesNetworkTime()) {
-        long millis = findDeadlineMillis(request.getTransfer(index).action(), passedMillis);
-        deadlineMillis = millis < passedMillis ? deadlineMillis : Math.min(deadlineMillis, millis);
+        long deadlineMillis = findDeadlineMillis(request.getTransfer(index).action(), passedMillis);
+        if (deadlineMillis >= passedMillis
+            && clock.computeMaxTimeMillis(ledger.getTopology(), arrivalNanos) > deadlineMillis) {
+          doubtfulCount++;
+        }
       }
     }
-    return deadlineMillis == Long.MAX_VALUE
-        || clock.computeMaxTimeMillis(ledger.getTopology(), arrivalNanos) <= deadlineMillis;
+    return doubtfulCount;
   }
 
   /**

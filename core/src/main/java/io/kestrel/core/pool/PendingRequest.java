@@ -79,6 +79,9 @@ public final class PendingRequest extends RequestCheck {
 
   boolean wasDeferredForDeadline;
 
+  /** When {@link DeadlineGate} first saw a majority's batches from after the arrival execute. */
+  long majorityExecutedNanos = Long.MAX_VALUE;
+
   PendingRequest(
       Request request,
       PublicKey bankKey,

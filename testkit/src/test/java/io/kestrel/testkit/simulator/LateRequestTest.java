@@ -13,6 +13,7 @@ import io.kestrel.protocol.transfer.Transfer;
 import java.lang.reflect.Method;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.UUID;
@@ -29,6 +30,10 @@ class LateRequestTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final int PAYER = SimulatedBanks.getFirstBankId(2);
   private static final byte[] NO_REFERENCE = new byte[0];
+
+  private static final String SLOW_NETWORK_TIME =
+      "The regions that respond make the network time slow; see"
+          + " journal/bugs/late-commit-succeeds.md.";
 
   enum Kind {
     COMMIT,
@@ -155,6 +160,93 @@ class LateRequestTest {
     }
 
     assertFailsAfterResumption(commit);
+  }
+
+  @Test
+  void lateCommitDoesNotExpireThePaymentsOfItsRequestWhileARegionIsDown() {
+    startNetwork(-30_000);
+    TransferReceipt reservation = createReservationAndStopARegion();
+
+    List<CompletableFuture<Outcome>> outcomes = submitCommitAmongPayments(reservation);
+
+    for (CompletableFuture<Outcome> payment : outcomes.subList(1, outcomes.size())) {
+      assertThat(await(payment)).isInstanceOf(Outcome.Saved.class);
+    }
+  }
+
+  @Test
+  void lateCommitAmongPaymentsFailsAtASlowHomeWhileTheOtherRegionsPause() {
+    startNetwork(-8_000);
+    Instant deadline = getTimeIn(3_000);
+    TransferReceipt reservation = createReservation(deadline);
+    pauseOtherRegionsAround(deadline);
+
+    assertFailsAfterResumption(submitCommitAmongPayments(reservation).getFirst());
+  }
+
+  @Test
+  void lateCommitFailsWhileOneRegionIsSlowAndAnotherIsDown() {
+    simulation.getReplicas(2).forEach(voter -> voter.setClockOffsetMillis(-8_000));
+    startNetwork(0);
+    TransferReceipt reservation = createReservationAndStopARegion();
+
+    assertNotPaid(getHomeBank().commitReservation(createId(), reservation, 1));
+  }
+
+  @Test
+  @ExpectedToFail(value = SLOW_NETWORK_TIME, withExceptions = AssertionError.class)
+  void lateCommitAmongPaymentsFailsAtASlowHomeWhileARegionIsDown() {
+    startNetwork(-30_000);
+
+    assertNotPaid(submitCommitAmongPayments(createReservationAndStopARegion()).getFirst());
+  }
+
+  @Test
+  @ExpectedToFail(value = SLOW_NETWORK_TIME, withExceptions = AssertionError.class)
+  void lateCommitFailsAtASlowHomeThatRestartedWhileARegionIsDown() {
+    startNetwork(-30_000);
+    simulation.getReplicas(1).forEach(SimulatedReplica::kill);
+    // Snapshots prune the batch that the failed region imported last.
+    for (int count = 0; count < 40; count++) {
+      awaitReceipt(getHomeBank().submit(createPayment(getHomeBankId(), PAYER)));
+      simulation.runFor(Duration.ofSeconds(2));
+    }
+    simulation.getReplicas(homeId).forEach(SimulatedReplica::kill);
+    simulation.getReplicas(homeId).forEach(SimulatedReplica::start);
+    simulation.runFor(Duration.ofSeconds(15));
+    awaitReceipt(getHomeBank().submit(createPayment(getHomeBankId(), PAYER)));
+    TransferReceipt reservation = createReservation(getTimeIn(3_000));
+    simulation.runFor(Duration.ofSeconds(6));
+
+    assertNotPaid(getHomeBank().commitReservation(createId(), reservation, 1));
+  }
+
+  /** Returns 3 s after the deadline. */
+  private TransferReceipt createReservationAndStopARegion() {
+    TransferReceipt reservation = createReservation(getTimeIn(3_000));
+    simulation.getReplicas(1).forEach(SimulatedReplica::kill);
+    simulation.runFor(Duration.ofSeconds(6));
+    return reservation;
+  }
+
+  /** Returns the commit's outcome, and then those of payments that share its request. */
+  private List<CompletableFuture<Outcome>> submitCommitAmongPayments(TransferReceipt reservation) {
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+    for (int count = 0; count < 20; count++) {
+      if (count == 10) {
+        outcomes.addFirst(getHomeBank().commitReservation(createId(), reservation, 1));
+      }
+      outcomes.add(getHomeBank().submit(createPayment(getHomeBankId(), PAYER)));
+    }
+    return outcomes;
+  }
+
+  private void assertNotPaid(CompletableFuture<Outcome> commit) {
+    assertThat(
+            await(commit) instanceof Outcome.Saved saved
+                && saved.receipt().getResult() == ResultCode.OK)
+        .as("the late commit is paid")
+        .isFalse();
   }
 
   private void startNetwork(long homeClockOffsetMillis) {
