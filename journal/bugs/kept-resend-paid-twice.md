@@ -13,4 +13,4 @@ The manual has banks repeat such resends with all their IDs first.
 
 **Cost.** One read for the export of a resend that adds an ID. A receipt that was exported late is also reported, and its repetition is harmless.
 
-**Test.** `RecoveredBankTest.doesNotReportAResendWhoseAddedIdIsVoidAsKept`.
+**Test.** `RecoveredBankTest.doesNotReportAResendWhoseAddedIdIsVoidAsKept`. `RecoveredBankTest.retryByAVoidAddedIdAlonePaysNothing` is an expected failure for what remains; no fix of it was tried.

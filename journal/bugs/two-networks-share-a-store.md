@@ -12,4 +12,4 @@
 
 **Cost.** A replica of 0.4.0 refuses a store that this release has assigned, so upgrade a region before it gets a new store.
 
-**Test.** `ArchiveStoreCheckTest.storeIsUsedOnlyByTheNetworkThatItNames` and `ArchiveHealthTest`.
+**Test.** `ArchiveStoreCheckTest.storeIsUsedOnlyByTheNetworkThatItNames` and `ArchiveHealthTest`. `LegacyStoreOwnerTest` is an expected failure for what remains; no fix of it was tried.

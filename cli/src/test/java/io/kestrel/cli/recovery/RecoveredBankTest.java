@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterAll;
@@ -25,8 +26,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Two banks continue in a network whose recovery has kept some of their entries. */
+/** Banks continue in a network whose recovery has kept some of their entries. */
 @Timeout(600)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Execution(ExecutionMode.SAME_THREAD)
@@ -44,6 +46,8 @@ class RecoveredBankTest {
       old.start("lagos");
       old.admitBank(1, "bank", "lagos", "--account=1", "--count=2", "--credit-limit=unlimited");
       old.admitBank(2, "other", "lagos", "--account=3", "--count=2", "--credit-limit=unlimited");
+      old.admitBank(3, "revoked", "lagos", "--account=5", "--credit-limit=unlimited");
+      old.runApprovedCommand("bank", "add-key", 3, "--key", old.createKey("replacement"));
       assertSuccess(submitPayment(old, "--tx-id=T1", "--receipt-file=" + getFile("first")));
       long size = settleGroup(old, "kept");
       assertThat(
@@ -68,12 +72,13 @@ class RecoveredBankTest {
               old, "--tx-id=T1", "--id=" + new UUID(1, 1), "--receipt-file=" + getFile("resend")));
       settleGroup(old, "lost");
       assertSuccess(runAs(old, "other", "bank", "migrate", "--uetr-only"));
+      old.runApprovedCommand("bank", "revoke-key", 3, "--key-id=0");
       NAMES.forEach(old::stopReplica);
 
       next = RecoverCommandTest.createSuccessor(old, directory.resolve("next"));
       try (Stream<Path> files = Files.list(directory)) {
         for (Path file : files.toList()) {
-          if (file.getFileName().toString().startsWith("other.toml")) {
+          if (file.getFileName().toString().matches("(other|revoked)\\.toml.*")) {
             Files.copy(file, next.getFile(file.getFileName().toString()));
           }
         }
@@ -81,7 +86,7 @@ class RecoveredBankTest {
       RecoverCommandTest.recoverLedger(
           old, next, getFile("disk"), "--receipt=" + getFile("kept.receipt"));
     }
-    for (String profile : List.of("bank", "other", "operator")) {
+    for (String profile : List.of("bank", "other", "revoked", "operator")) {
       assertSuccess(runAs(next, profile, "recover", "adopt"));
     }
     assertSuccess(runAs(next, "operator", "status", "--wait", "2m"));
@@ -98,6 +103,39 @@ class RecoveredBankTest {
             runAs(next, "bank", "recover", "adopt", getFile("first"), getFile("resend")).output())
         .contains("Kept: " + getFile("first"), "Repeat: " + getFile("resend"))
         .doesNotContain("Kept: " + getFile("resend"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The new network does not know an ID that only a void entry recorded.",
+      withExceptions = AssertionError.class)
+  void retryByAVoidAddedIdAlonePaysNothing() {
+    String balanceBefore = readPayeeBalance();
+
+    CommandResult retry = submitPayment(next, "--id=" + new UUID(1, 1));
+
+    assertThat(readPayeeBalance()).as("balance after %s", retry).isEqualTo(balanceBefore);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The new network accepts payments before the operators repeat a lost revocation.",
+      withExceptions = AssertionError.class)
+  void keyWhoseRevocationWasLostPaysNothing() {
+    String balanceBefore = readPayeeBalance();
+
+    CommandResult payment =
+        runAs(
+            next,
+            "revoked",
+            "transfer",
+            "submit",
+            "--from=5",
+            "--to=2",
+            "--amount=1.00",
+            "--currency=EUR");
+
+    assertThat(readPayeeBalance()).as("balance after %s", payment).isEqualTo(balanceBefore);
   }
 
   @Test
@@ -158,6 +196,19 @@ class RecoveredBankTest {
         .checkpoint()
         .statement()
         .size();
+  }
+
+  /** Returns account 2's balance. A failed read throws no {@link AssertionError}. */
+  private String readPayeeBalance() {
+    String output =
+        EmbeddedNetwork.runCommand(
+            "account", "balance", 2, "--profile=" + next.getFile("bank.toml"));
+    return Pattern.compile("has \\S+ EUR")
+        .matcher(output)
+        .results()
+        .findFirst()
+        .orElseThrow()
+        .group();
   }
 
   private Path getFile(String name) {
