@@ -43,6 +43,7 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bank 1 pays bank 2, in another region, with ISO 20022 messages through gateways and files. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -225,6 +226,55 @@ class Iso20022Test {
         createMessage("pacs008", id).replace("FFFF", "ZZZZ").replace("10.00", "0.10"),
         1,
         "PDNG");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "PaymentResolver does not compare the exact hash of the details.",
+      withExceptions = AssertionError.class)
+  void doesNotReportATransactionWithRejectedDetailsAsSettled() throws IOException {
+    UUID id = UUID.randomUUID();
+    String message = addTransactionId(createMessage("pacs008", id), "LEADING-ZEROS");
+    assertPost(
+        payer, "", message.replaceAll("<UETR>.*", "").replace("Invoice 4712", "4712"), 200, "ACSC");
+    assertPost(payer, "", message.replace("Invoice 4712", "004712"), 409, "RJCT AM05");
+
+    String report = payer.sendPost("/v1/iso20022", createMessage("pacs028", id)).text();
+
+    assertThat(listValues(report, "TxSts")).as(report).containsExactly("RJCT");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No hash covers InstdAgt, and the directory has no history.",
+      withExceptions = AssertionError.class)
+  void doesNotReportAResendToANeverListedAgentAsSettled() throws IOException {
+    String message = createMessage("pacs008", UUID.randomUUID());
+    assertPost(payer, "", message, 200, "ACSC");
+    network.executeCommand(List.of(createEntry(4, "PPPPDEF0", 400L)));
+    String resend =
+        message.replace(
+            "<Dbtr>",
+            "<InstdAgt><FinInstnId><BICFI>ZZZZDEF0</BICFI></FinInstnId></InstdAgt><Dbtr>");
+
+    String report = payer.sendPost("/v1/iso20022", resend).text();
+
+    assertThat(listValues(report, "TxSts")).as(report).singleElement().isIn("RJCT", "PDNG");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The replicas answer a match only with a key's first entry, not its duplicate_of.",
+      withExceptions = AssertionError.class)
+  void matchesACreditByIdsThatOnlyResendsAdded() throws IOException {
+    String message = createMessage("pacs008", UUID.randomUUID());
+    String firstResend = addTransactionId(message, "ORIGINAL");
+    String secondResend = addTransactionId(message, "REPLACEMENT");
+    assertPost(payer, "", firstResend.replaceAll("<UETR>.*", ""), 200, "ACSC");
+    assertPost(payer, "", firstResend, 200, "ACSC");
+    assertPost(payer, "", secondResend, 200, "ACSC");
+
+    assertPost(payee, "/match", secondResend, 200, "ACSC");
   }
 
   /** The return has the ID that a pacs.004 derives and no binding, as one of release 0.4.0 has. */

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A bank pays under the keys of earlier releases, migrates with {@code --uetr-only}, and resends.
@@ -98,6 +99,26 @@ class UetrOnlyResendTest {
       assertPost(
           gateway, "/v1/transfers", keys + ",'confirm_new':'no'" + content, 400, "true or false");
       assertPost(gateway, "/v1/transfers", keys + ",'confirm_new':true" + content, 200, "saved");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Under --uetr-only, a transfer_id of 32 hexadecimal digits is a new UUID.",
+      withExceptions = AssertionError.class)
+  void doesNotPayAHexadecimalTxIdAgainAsTransferId() throws IOException, InterruptedException {
+    String transactionId = "2c".repeat(16);
+    String keys = "{'transfer_id':'" + UUID.randomUUID() + "','tx_id':'" + transactionId + "'";
+    String content = ",'payer_account':1,'payee_account':2,'amount':'3','currency':'EUR'}";
+    String resend = "{'transfer_id':'" + transactionId + "'" + content;
+    try (GatewayProcess gateway = new GatewayProcess(profileFile)) {
+      gateway.waitUntilReady();
+      assertPost(gateway, "/v1/transfers", keys + content, 200, "saved");
+
+      Reply reply = gateway.sendPost("/v1/transfers", resend.replace('\'', '"'));
+
+      // No key leads to the first payment, so status 200 means a second one.
+      assertThat(reply.status()).as(reply.text()).isIn(400, 409);
     }
   }
 

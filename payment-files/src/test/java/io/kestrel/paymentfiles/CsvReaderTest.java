@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CsvReaderTest {
   private static final String HEADER = "id,from,to,amount,currency\n";
@@ -274,6 +275,18 @@ class CsvReaderTest {
         "payroll",
         "line 4",
         "may be a row of totals");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CsvRowValidator accepts a last detail without a line end, also in a batch.",
+      withExceptions = AssertionError.class)
+  void rejectsABatchThatIsTruncatedInsideItsLastDetail() {
+    assertError(
+        "from,to,amount,currency,name\n1,3,10.00,EUR,Anna\n1,3,20.00,EUR,Bob Sch",
+        "payroll",
+        "line 3",
+        "may be truncated");
   }
 
   @Test

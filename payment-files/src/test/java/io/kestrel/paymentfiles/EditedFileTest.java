@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files that are edited, interrupted or run concurrently, on a simulated ledger. */
 class EditedFileTest extends FileScenario {
@@ -59,6 +60,16 @@ class EditedFileTest extends FileScenario {
     assertThat(submitMessage(transaction.replace(original, resentText)))
         .isEqualTo(expectedStatuses);
     assertThat(ledger.listPayments()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "RowDetails removes only ASCII punctuation from the details of a CSV row.",
+      withExceptions = AssertionError.class)
+  void ignoresTypographicPunctuationInCsvDetails() {
+    assertThat(submitRows("1,,O'Brien - rent")).isEqualTo("0 settled");
+
+    assertThat(submitRows("1,,O’Brien – rent")).isEqualTo("0 already_settled");
   }
 
   @Test

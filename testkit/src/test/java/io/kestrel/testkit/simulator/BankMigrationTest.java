@@ -176,6 +176,19 @@ final class BankMigrationTest extends PaymentScenario {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The replicas certify an absence for a payment that has a credit copy.",
+      withExceptions = AssertionError.class)
+  void findsACreditFromBeforeThePayeesMigration() {
+    migrateBank();
+    assertSaved(submitTransfer(createPayment(UETR, null)), OK);
+    BankClient payee = simulation.getBanks().getClient(1);
+    await(payee.migrateBank(KeyPolicy.UETR_AND_TX_ID));
+
+    assertThat(await(payee.findIncomingPayment(0, UETR)).value()).isPresent();
+  }
+
+  @Test
   void migrationNeedsTheRules() {
     assertThatThrownBy(() -> await(bank.migrateBank(KeyPolicy.UETR_ONLY)))
         .hasMessageContaining("rulesVersion=3, expected at least 4");
