@@ -1,6 +1,5 @@
 package io.kestrel.testkit.simulator;
 
-
 import static io.kestrel.protocol.entry.ResultCode.CANCELLED;
 import static io.kestrel.protocol.entry.ResultCode.OK;
 import static org.assertj.core.api.Assertions.assertThat;
