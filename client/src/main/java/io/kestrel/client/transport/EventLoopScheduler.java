@@ -1,6 +1,6 @@
 package io.kestrel.client.transport;
 
-import io.kestrel.client.internal.session.Callbacks;
+import io.kestrel.client.internal.callback.Callbacks;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.netty.channel.EventLoop;

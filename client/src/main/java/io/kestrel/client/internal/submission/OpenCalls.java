@@ -1,10 +1,10 @@
 package io.kestrel.client.internal.submission;
 
 import io.kestrel.client.Outcome;
+import io.kestrel.client.internal.callback.Callbacks;
 import io.kestrel.client.internal.lookup.LookupResults;
 import io.kestrel.client.internal.lookup.TransferLookup;
 import io.kestrel.client.internal.session.CallContext;
-import io.kestrel.client.internal.session.Callbacks;
 import io.kestrel.client.internal.session.ClusterSession;
 import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.internal.session.Router;

@@ -2,10 +2,10 @@ package io.kestrel.client.internal.submission;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.client.internal.callback.Callbacks;
 import io.kestrel.client.internal.lookup.TransferLookup;
 import io.kestrel.client.internal.read.ReadBasis;
 import io.kestrel.client.internal.session.CallContext;
-import io.kestrel.client.internal.session.Callbacks;
 import io.kestrel.client.internal.session.ClusterSession;
 import io.kestrel.client.internal.session.Router;
 import io.kestrel.client.state.TrustedState;

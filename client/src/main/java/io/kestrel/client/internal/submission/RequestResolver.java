@@ -1,9 +1,9 @@
 package io.kestrel.client.internal.submission;
 
+import io.kestrel.client.internal.callback.Callbacks;
 import io.kestrel.client.internal.lookup.TransferLookup;
 import io.kestrel.client.internal.read.ReadBasis;
 import io.kestrel.client.internal.session.CallContext;
-import io.kestrel.client.internal.session.Callbacks;
 import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.api.ErrorCode;

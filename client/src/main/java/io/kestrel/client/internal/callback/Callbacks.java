@@ -1,4 +1,4 @@
-package io.kestrel.client.internal.session;
+package io.kestrel.client.internal.callback;
 
 import java.util.List;
 import java.util.function.Consumer;
