@@ -138,6 +138,25 @@ class ArchiveReleaseTest extends ArchiveScenarioSteps {
   }
 
   @Test
+  void replacementOfARunningVoterDoesNotRestartTheReadBack() {
+    startWithDroppedPrefix(4);
+    List<SimulatedReplica> followers = listFollowers(FRANKFURT);
+    SimulatedReplica observed = followers.get(1);
+    followers.getFirst().kill();
+    simulation.getArchives().setDelay(FRANKFURT, SLOW_STORE_DELAY);
+    waitUntilVoting(replaceMember(followers.getFirst()));
+    long droppedSize = getArchiveStatus(FRANKFURT).retentionFloor();
+    runUntil("the read-back", () -> countUnverified(observed) > 0);
+    runUntil("its progress", () -> countUnverified(observed) < droppedSize * 3 / 4);
+    simulation.getBanks().stopTraffic();
+
+    waitUntilVoting(replaceMember(followers.getLast()));
+    simulation.runFor(Duration.ofSeconds(1));
+
+    assertThat(countUnverified(observed)).isLessThan(droppedSize * 3 / 4);
+  }
+
+  @Test
   void silentVoterIsReleasedOnlyAfterAFullReadBack() {
     startWithDroppedPrefix(4);
     SimulatedReplica silent = listFollowers(FRANKFURT).getFirst();

@@ -122,7 +122,14 @@ final class DepartureCheck {
 
   private boolean servesDeparture(long startLedgerSize) {
     return (awaitsRetirement() && findRetirementPosition() < startLedgerSize)
-        || (awaitsRemoval() && findRemovalPosition() < startLedgerSize);
+        || (awaitsRemoval() && servesRemoval(startLedgerSize));
+  }
+
+  /** A later removal may end by its own handover, so any unverified one keeps the read-back. */
+  private boolean servesRemoval(long startLedgerSize) {
+    return findRemovalPosition() < startLedgerSize
+        || removalPositions.values().stream()
+            .anyMatch(position -> position < startLedgerSize && !findings.isVerifiedAfter(position));
   }
 
   /** A joiner need not repeat the read-back that f + 1 voters confirm. */
