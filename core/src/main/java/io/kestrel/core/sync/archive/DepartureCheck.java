@@ -129,7 +129,8 @@ final class DepartureCheck {
   private boolean servesRemoval(long startLedgerSize) {
     return findRemovalPosition() < startLedgerSize
         || removalPositions.values().stream()
-            .anyMatch(position -> position < startLedgerSize && !findings.isVerifiedAfter(position));
+            .anyMatch(
+                position -> position < startLedgerSize && !findings.isVerifiedAfter(position));
   }
 
   /** A joiner need not repeat the read-back that f + 1 voters confirm. */
