@@ -43,8 +43,8 @@ final class HandoverMutations {
         new Mutation(
             "an old client releases a disk",
             "core.api.operator.OperatorReads",
-            "!call.getFrame().getGetMembership().getChecksStoredHistory()",
-            "false",
+            "checksStoredHistory ? cluster : withholdSilence(cluster)",
+            "cluster",
             createDetector("replicasProtectAClientThatDoesNotCheckTheHistory"),
             "silence"),
         new Mutation(
