@@ -15,6 +15,18 @@ Most runs shared a saturated machine, so they say nothing about deadlines.
 | An outside checker of clients' records, with all kinds of traffic | **It has not passed on this code.** It does not follow corrections in look-ups, and its gateways need `--behind-proxy`. Two runs missed its deadline for recovery, and one `group` command hung for 76 s. Neither was traced, and neither had a control. |
 | `workloads/faults/blackout.toml` | One run on a loaded machine had stalls of 12 and 13.5 s. One run with the former runner passed. |
 
+## The fixes' cost at peak
+
+`bin/kestrel bench workloads/peak.toml` ran alternately with 0.4.0 (`72b7c10f`) and the fixes, on 32 virtual AMD EPYC cores and one virtual disk. No run violated a promise.
+
+| pair | worst region's p99, ms: 0.4.0; fixes | refused | replicas' CPU, s | the virtual cores' wait for the host, s |
+| --- | --- | --- | --- | --- |
+| 1 | infinite; 5,259 | 158,611; 2,431 | 2,386; 2,280 | 1,105; 1,046 |
+| 2 | 4,760; 931 | 0; 0 | 2,324; 2,485 | 906; 2 |
+| 3 | 1,391; 1,967 | 0; 0 | 2,645; 2,687 | 65; 200 |
+
+The latency follows the host's contention, so these runs cannot compare it. The ranges of CPU time overlap.
+
 ## Not started
 
 - Campaigns of thousands of seeds, and a model test of one payment across all interfaces. Shared key vectors for Java and TypeScript.

@@ -9,6 +9,8 @@
 **Fix.** If no region can certify a read, the timeout reports that outage, with its code and the number of voters that accept writes.
 The read still waits for its timeout, since it succeeds if the quorum returns. A stale answer is impossible: removed voters could have signed it.
 
+The first version also hid why another region could not answer, which `ReadAfterRestartTest` showed. With several regions, the error now has both.
+
 **Cost.** None.
 
 **Test.** `ReadTest.newConnectionNamesTheLostQuorumOfItsOnlyRegion`.

@@ -381,9 +381,7 @@ public final class ConnectionCore {
   }
 
   private CallFailedException createTimeout(CallContext callContext, Duration timeout) {
-    // In an outage, one replica's last failure shows only a symptom.
-    Failure outage = router.findReadOutage();
-    Failure lastFailure = outage != null ? outage : callContext.getLastFailure();
+    Failure lastFailure = router.explainFailedRead(callContext.getLastFailure());
     return new CallFailedException(
         ErrorCode.DEADLINE_EXCEEDED,
         "no verified answer within %d ms: %s"

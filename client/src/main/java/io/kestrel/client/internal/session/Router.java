@@ -325,12 +325,22 @@ public final class Router {
         : "no verified region is named " + regionName;
   }
 
-  /** Returns why no region can certify a read, or null if one can or may soon. */
-  public @Nullable Failure findReadOutage() {
+  /**
+   * Returns why a read has no answer. In an outage, one replica's {@code lastFailure} shows only a
+   * symptom, unless it says why another region cannot answer in place of the unavailable one.
+   */
+  public @Nullable Failure explainFailedRead(@Nullable Failure lastFailure) {
     ClusterSession session = findReadSession();
-    return session != null && session.isUnavailable() && !session.isReadable()
-        ? session.describeOutage()
-        : null;
+    if (session == null || !session.isUnavailable() || session.isReadable()) {
+      return lastFailure;
+    }
+    Failure outage = session.describeOutage();
+    return lastFailure == null || listActiveClusters().size() == 1
+        ? outage
+        : Failures.create(
+            outage.getCode(),
+            "%s; the last failure was %s: %s"
+                .formatted(outage.getMessage(), lastFailure.getCode(), lastFailure.getMessage()));
   }
 
   /** Fetches any new configurations of a verified cluster from the open sessions. */
