@@ -43,6 +43,7 @@ The latency follows the host's contention, so these runs cannot compare it. The 
 | `PaymentKeysTest`, `PaymentComparisonTest`, two TypeScript fixtures | They asserted a bug, or follow a new file. | Equal or stricter, where read. |
 | `IdentityTraffic` | It counts the SDK's correction of an added key as signed. | none |
 | `IndexChecker`, `DurableState` | The first also checks links. The second skips a snapshot that does not decode. | none |
+| `ReleasedSandboxTest.backupVerifiesAndRestoresAReplica` | It required a restored replica with an empty ledger to report a complete history, which was the bug. It now requires the opposite. | none |
 | The workload runner | An outage counts from the fault's effect. | none |
 | `dashboard.test.js` | A rejected key has its own headline. | none |
 

@@ -9,6 +9,7 @@ import io.kestrel.core.runtime.NetworkListener;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.server.ReplicaServer;
 import io.kestrel.server.ServerHooks;
 import io.kestrel.server.config.ReplicaConfiguration;
@@ -26,21 +27,35 @@ import java.time.InstantSource;
 /** Runs the replica of a {@link StoredLedger} without its peers. */
 final class OfflineReplica {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration OBSERVATION_DURATION = Duration.ofSeconds(2);
 
   private OfflineReplica() {}
 
   /** Checks that the replica recovers the whole ledger with {@code expectedHead} from its disk. */
   static void assertRecovery(StoredLedger ledger, String expectedHead) throws Exception {
+    assertStart(ledger, expectedHead, /* isComplete= */ true);
+  }
+
+  /** Checks that the replica uses none of its entries, and reports that it lacks the history. */
+  static void assertEmptyLedger(StoredLedger ledger) throws Exception {
+    String emptyHead = StoredLedger.formatTreeHead(new MerkleFrontier().getTreeHead());
+    assertStart(ledger, emptyHead, /* isComplete= */ false);
+  }
+
+  private static void assertStart(StoredLedger ledger, String expectedHead, boolean isComplete)
+      throws Exception {
     EventLog log =
         new EventLog(new PrintStream(OutputStream.nullOutputStream()), InstantSource.system());
     try (PortReservations ports = new PortReservations();
         ReplicaServer server =
             ReplicaServer.start(
                 ReplicaConfiguration.read(writeConfiguration(ledger, ports)), new Offline(), log)) {
-      Polling.waitUntil(() -> server.getStatus().join().sync().historyComplete(), TIMEOUT);
+      Polling.waitUntil(
+          () -> server.getStatus().join().sync().historyComplete(),
+          isComplete ? TIMEOUT : OBSERVATION_DURATION);
 
       ReplicaStatus status = server.getStatus().join();
-      assertThat(status.sync().historyComplete()).as("%s", status).isTrue();
+      assertThat(status.sync().historyComplete()).as("%s", status).isEqualTo(isComplete);
       assertThat(
               server
                   .getReplicaThread()

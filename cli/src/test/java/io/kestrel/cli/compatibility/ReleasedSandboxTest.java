@@ -7,7 +7,6 @@ import io.kestrel.cli.CommandResult;
 import io.kestrel.client.state.ClientState;
 import io.kestrel.client.state.StateFile;
 import io.kestrel.core.sync.snapshot.Snapshot;
-import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.server.local.PortReservations;
 import io.kestrel.storage.Backup;
 import io.kestrel.storage.FileStorage;
@@ -95,8 +94,7 @@ class ReleasedSandboxTest {
           OfflineReplica.writeConfiguration(ledger, ports));
     }
 
-    OfflineReplica.assertRecovery(
-        ledger, StoredLedger.formatTreeHead(new MerkleFrontier().getTreeHead()));
+    OfflineReplica.assertEmptyLedger(ledger);
     assertAuditPasses(backupHead);
 
     // This replica has no peers, so the test supplies their snapshot.
