@@ -60,7 +60,8 @@ public record Report(
       long wanBytesSent,
       long importedBytes,
       Map<String, Long> eventCounts,
-      Map<String, Long> lieAttempts) {}
+      Map<String, Long> lieAttempts,
+      Map<String, Double> stagesMs) {}
 
   /**
    * The error that the measurement itself adds, from time 0 to the end of the traffic.

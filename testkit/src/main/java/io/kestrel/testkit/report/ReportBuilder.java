@@ -189,6 +189,7 @@ public final class ReportBuilder {
         replica.usage().wanBytesSent(),
         replica.usage().importedBytes(),
         replica.usage().eventCounts(),
-        replica.lieAttempts());
+        replica.lieAttempts(),
+        computeMeansMillis(replica.usage().stages()));
   }
 }
