@@ -1,11 +1,13 @@
-# No scrub finds damage in an ID run
+# No scrub found damage in an ID run
 
 **Found by** reading the code, as noted in [ID runs](../id-runs.md).
 
-**Symptom.** A flipped bit in a run on a replica's disk stays until a look-up, a peer or a merge reads it, and then costs the whole run.
+**Symptom.** A flipped bit in a run on a replica's disk stayed until a look-up, a peer or a merge read it.
 
-**Cause.** The scrubs read entries, configuration proofs and the archive, but no local run.
+**Cause.** The scrubs read entries, configuration proofs and the archive, but no run.
 
-**Open.** No fix was tried. A scrub could call `IdStore.readPartition` for one partition at a time.
+**Fix.** `RunScrubber` verifies one partition of a certified run every 2 s, or its filter if the run is remote. [The repair](damaged-run-deleted-whole.md) then replaces only what is damaged.
 
-**Test.** `IdRunScrubTest`, an expected failure.
+**Cost.** 220 KB/s of reads.
+
+**Test.** `IdRunScrubTest`.

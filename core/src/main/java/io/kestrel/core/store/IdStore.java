@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The transfer IDs of all banks: sorted runs over fixed ranges of positions, and tables in memory
  * for the ranges that have no run yet. A <em>local</em> run is stored whole. Of a <em>remote</em>
- * run only the filters are, and peers have the blocks. Damage turns a run into a gap. Thread-safe,
- * except that the replica thread appends every executed entry, after the entry store has it.
+ * run only the filters are, and peers have the blocks. Damage turns a run into a gap, but its
+ * intact parts stay readable until it is replaced. Thread-safe, except that the replica thread
+ * appends every executed entry, after the entry store has it.
  */
 public interface IdStore extends EntrySink {
   /** The filter of the remote {@code run} matches the key at {@code keyIndex}. */
@@ -66,7 +67,7 @@ public interface IdStore extends EntrySink {
   /** Returns those of {@link #getUnindexedPositions} that are in no remote run either. */
   RangeSet getGaps();
 
-  /** Returns how many damaged runs this process has deleted. */
+  /** Returns how many damaged runs this process has found. */
   int getDamagedRunCount();
 
   /** Returns the number of positions of the smallest runs. */
@@ -94,6 +95,15 @@ public interface IdStore extends EntrySink {
 
   /** Returns the manifest of a local or remote run, or null. */
   @Nullable RunManifest findManifest(IdRun run);
+
+  /** Does the same, and also finds a damaged run. */
+  @Nullable RunManifest findReadableManifest(IdRun run);
+
+  /** Returns the ranges of the damaged runs that no local run has replaced. */
+  List<PositionRange> listDamagedRanges();
+
+  /** Deletes the damaged runs within {@code range}. Blocks. */
+  void deleteDamagedRuns(PositionRange range);
 
   /** Returns the filters of consecutive partitions of a local or remote run, or null. Blocks. */
   byte @Nullable [] readFilters(IdRun run, int firstPartition, int endPartition);

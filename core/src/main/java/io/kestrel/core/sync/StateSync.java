@@ -36,6 +36,7 @@ import io.kestrel.core.sync.index.HistoryIndexer;
 import io.kestrel.core.sync.index.IdResolver;
 import io.kestrel.core.sync.index.RunCertifier;
 import io.kestrel.core.sync.index.RunMaintenance;
+import io.kestrel.core.sync.index.RunScrubber;
 import io.kestrel.core.sync.message.SnapshotManifest;
 import io.kestrel.core.sync.message.SyncFrame;
 import io.kestrel.core.sync.message.SyncRequest;
@@ -120,6 +121,7 @@ public final class StateSync implements ExecutionListener {
   private final ArchiveSync archiveSync;
   private final EntryScrubber scrubber;
   private final ProofScrubber proofScrubber;
+  private final RunScrubber runScrubber;
   private final SegmentEndCheck segmentEndCheck;
   private final StoredHistory storedHistory;
   private final HistoryHandover handover;
@@ -277,6 +279,7 @@ public final class StateSync implements ExecutionListener {
     runBackfill =
         new RunBackfill(storage, ledger, indexer, sources, selectorFactory.get(), environment);
     proofScrubber = new ProofScrubber(ledger, storage.proofs(), environment);
+    runScrubber = new RunScrubber(storage.idIndex(), ledger, environment);
   }
 
   /** Restores the ledger and the executor from the data directory, before the log is replayed. */
@@ -296,6 +299,7 @@ public final class StateSync implements ExecutionListener {
     entryBackfill.compareReplayedEntries();
     scrubber.start();
     proofScrubber.start();
+    runScrubber.start();
     segmentEndCheck.start();
     runCertifier.start();
     scheduler.schedule(0, this::runTick);

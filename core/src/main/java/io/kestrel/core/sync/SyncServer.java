@@ -169,7 +169,7 @@ final class SyncServer {
       case SyncRequest.GetRunManifest(IdRun run) ->
           () ->
               createResponse(
-                  storage.idIndex().findManifest(run),
+                  storage.idIndex().findReadableManifest(run),
                   manifest -> new SyncResponse.Manifest(manifest.toBytes()));
       case SyncRequest.GetRunFilters(IdRun run, int first, int count) ->
           () ->

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -210,11 +211,30 @@ public final class FileIdStore implements IdStore, AutoCloseable {
   }
 
   @Override
+  public @Nullable RunManifest findReadableManifest(IdRun run) {
+    RunManifest manifest = findManifest(run);
+    return manifest != null ? manifest : catalog.damagedRuns.findManifest(run);
+  }
+
+  @Override
+  public List<PositionRange> listDamagedRanges() {
+    return catalog.damagedRuns.listRanges();
+  }
+
+  @Override
+  public void deleteDamagedRuns(PositionRange range) {
+    catalog.deleteDamagedFiles(range);
+  }
+
+  @Override
   public byte @Nullable [] readFilters(IdRun run, int firstPartition, int endPartition) {
     return readRun(
         run,
-        file -> endPartition <= file.manifest.getHeader().getPartitionCount(),
-        file -> file.readFilters(firstPartition, endPartition));
+        _ -> true,
+        reader ->
+            endPartition <= reader.manifest.getHeader().getPartitionCount()
+                ? reader.readFilters(firstPartition, endPartition)
+                : null);
   }
 
   @Override
@@ -222,12 +242,15 @@ public final class FileIdStore implements IdStore, AutoCloseable {
     long[] rows = IdRows.encodeKeys(keys);
     return readRun(
         run,
-        file -> file.isLocal() && file.manifest.getHeader().rowCount() > 0,
-        file -> {
+        RunFile::isLocal,
+        reader -> {
+          if (reader.manifest.getHeader().rowCount() == 0) {
+            return null;
+          }
           List<RunManifest.ProvedBlock> blocks = new ArrayList<>();
           for (int offset = 0; offset < rows.length; offset += IdRows.WORD_COUNT) {
-            blocks.add(file.readBlock(rows, offset));
-            var _ = file.manifest.findPosition(rows, offset, blocks.getLast());
+            blocks.add(reader.readBlock(rows, offset));
+            var _ = reader.manifest.findPosition(rows, offset, blocks.getLast());
           }
           return blocks;
         });
@@ -296,8 +319,11 @@ public final class FileIdStore implements IdStore, AutoCloseable {
   public byte @Nullable [] readPartition(IdRun run, int partition) {
     return readRun(
         run,
-        file -> file.isLocal() && partition < file.manifest.getHeader().getPartitionCount(),
-        file -> file.readPartition(partition));
+        RunFile::isLocal,
+        reader ->
+            partition < reader.manifest.getHeader().getPartitionCount()
+                ? reader.readPartition(partition)
+                : null);
   }
 
   /** It copies the filters, since a truncation would also shorten the file's hard links. */
@@ -385,19 +411,27 @@ public final class FileIdStore implements IdStore, AutoCloseable {
    * Writes runs while the closed tables exceed their limits. Parts of ranges become gaps instead.
    */
   private void limitTables() {
-    while (exceedsLimits(catalog.getView().closedTables)) {
+    while (exceedsLimits(catalog.getView().closedTables, FileIdStore::sumRowCapacity)) {
       if (!builder.writeNextRun()) {
         List<IdTable> tables = catalog.getView().closedTables;
-        if (exceedsLimits(tables)) {
-          catalog.removeTables(List.of(tables.getFirst()));
+        if (!exceedsLimits(tables, FileIdStore::sumEntryCount)) {
+          return;
         }
+        catalog.removeTables(List.of(tables.getFirst()));
       }
     }
   }
 
-  private boolean exceedsLimits(List<IdTable> tables) {
+  private boolean exceedsLimits(List<IdTable> tables, ToLongFunction<List<IdTable>> measure) {
     return tables.size() > MAX_CLOSED_TABLE_COUNT
-        || sumRowCapacity(tables) > (long) MAX_CLOSED_RANGE_COUNT * getRangeEntryCount();
+        || measure.applyAsLong(tables) > (long) MAX_CLOSED_RANGE_COUNT * getRangeEntryCount();
+  }
+
+  private static long sumEntryCount(List<IdTable> tables) {
+    return tables.stream()
+        .map(IdTable::getRange)
+        .mapToLong(range -> range.end() - range.start())
+        .sum();
   }
 
   private static long sumRowCapacity(List<IdTable> tables) {
@@ -409,16 +443,23 @@ public final class FileIdStore implements IdStore, AutoCloseable {
     return rowCount;
   }
 
-  /** Returns null if the run is absent or damaged, or does not meet {@code condition}. */
+  /**
+   * Reads the run's file if that meets {@code condition}, and otherwise its damaged copy, if any.
+   */
   private <T> @Nullable T readRun(
-      IdRun run, Predicate<RunFile> condition, Function<RunFile, T> reader) {
+      IdRun run, Predicate<RunFile> condition, Function<RunReader, @Nullable T> read) {
     RunFile file = catalog.getView().runs.findFile(run);
     if (file == null || !condition.test(file)) {
-      return null;
+      RunManifest manifest = findReadableManifest(run);
+      return manifest == null ? null : catalog.damagedRuns.readRun(manifest, read);
     }
     try {
       return catalog
-          .readView(view -> Optional.of(file).filter(view.runs::containsFile).map(reader))
+          .readView(
+              view ->
+                  Optional.of(file)
+                      .filter(view.runs::containsFile)
+                      .map(open -> read.apply(open.reader)))
           .orElse(null);
     } catch (VerificationException _) {
       catalog.deleteDamagedRun(file);

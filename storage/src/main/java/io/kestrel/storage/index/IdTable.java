@@ -52,6 +52,16 @@ final class IdTable implements EntrySink {
     slots = unused == null ? new int[2 * MIN_ROW_CAPACITY] : unused.slots;
   }
 
+  /** Returns a table with the same keys, in the smallest arrays that hold them. */
+  synchronized IdTable copyCompact() {
+    IdTable copy = new IdTable(rangeStart, start, hashSeed, null);
+    int capacity = Math.max(MIN_ROW_CAPACITY, Integer.highestOneBit(Math.max(1, 2 * rowCount - 1)));
+    copy.rows = Arrays.copyOf(rows, capacity * IdRows.WORD_COUNT);
+    copy.rowCount = rowCount;
+    copy.end = end;
+    return copy;
+  }
+
   synchronized PositionRange getRange() {
     return new PositionRange(start, end);
   }

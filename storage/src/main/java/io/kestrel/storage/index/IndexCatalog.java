@@ -1,6 +1,7 @@
 package io.kestrel.storage.index;
 
 import io.kestrel.core.store.PositionRange;
+import io.kestrel.core.store.RangeSet;
 import io.kestrel.core.store.RunManifest;
 import io.kestrel.storage.disk.Directory;
 import java.util.ArrayList;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * replacement of the view, and is never held during disk access.
  */
 final class IndexCatalog implements AutoCloseable {
+  final DamagedRuns damagedRuns;
+
   private final Directory directory;
   private final AtomicInteger damagedRunCount = new AtomicInteger();
   private final AtomicLong temporaryFileCount = new AtomicLong();
@@ -45,6 +48,7 @@ final class IndexCatalog implements AutoCloseable {
   IndexCatalog(Directory directory, IdTable openTable) {
     this.directory = directory;
     directory.listFiles(RunFileLayout.TEMPORARY_SUFFIX).forEach(directory::delete);
+    damagedRuns = new DamagedRuns(directory);
     List<RunFile> runs = new ArrayList<>();
     for (String suffix : List.of(RunFileLayout.LOCAL_SUFFIX, RunFileLayout.REMOTE_SUFFIX)) {
       for (String name : directory.listFiles(suffix)) {
@@ -53,6 +57,7 @@ final class IndexCatalog implements AutoCloseable {
     }
     view = new IndexView(openTable, List.of(), RunList.EMPTY);
     replaceRuns(List.of(), runs);
+    deleteReplacedFiles();
   }
 
   /** The caller may read the view's ranges and manifests; its contents need {@link #readView}. */
@@ -88,10 +93,16 @@ final class IndexCatalog implements AutoCloseable {
   synchronized void rotateTable(IdTable next) {
     PositionRange range = view.openTable.getRange();
     boolean isKept = range.end() > range.start() && !isSuspended();
+    // A table that precedes a gap stays until its backfill.
+    boolean isPartial = range.end() < next.getRange().start();
     view =
         new IndexView(
             next,
-            isKept ? concatenate(view.closedTables, List.of(view.openTable)) : view.closedTables,
+            isKept
+                ? concatenate(
+                    view.closedTables,
+                    List.of(isPartial ? view.openTable.copyCompact() : view.openTable))
+                : view.closedTables,
             view.runs);
   }
 
@@ -168,6 +179,7 @@ final class IndexCatalog implements AutoCloseable {
       directory.sync();
       RunFile replaced = runsByName.get(name);
       replaceRuns(replaced == null ? List.of() : List.of(replaced), openOrDelete(name));
+      deleteReplacedFiles();
     }
   }
 
@@ -182,12 +194,21 @@ final class IndexCatalog implements AutoCloseable {
     }
   }
 
+  /** Removes {@code run} from the view. A local run's file stays until it is replaced. */
   void deleteDamagedRun(RunFile run) {
     synchronized (fileLock) {
       if (view.runs.containsFile(run)) {
-        damagedRunCount.incrementAndGet();
-        deleteRuns(run::equals);
+        discardDamagedFile(run.name);
+        replaceRuns(List.of(run), List.of());
+        deleteReplacedFiles();
+        directory.sync();
       }
+    }
+  }
+
+  void deleteDamagedFiles(PositionRange range) {
+    synchronized (fileLock) {
+      damagedRuns.deleteFiles(new RangeSet(range)::containsRange);
     }
   }
 
@@ -232,11 +253,23 @@ final class IndexCatalog implements AutoCloseable {
   private List<RunFile> openOrDelete(String name) {
     RunFile run = RunFile.open(directory, name);
     if (run == null) {
-      damagedRunCount.incrementAndGet();
-      directory.delete(name);
+      discardDamagedFile(name);
       return List.of();
     }
     return List.of(run);
+  }
+
+  private void discardDamagedFile(String name) {
+    damagedRunCount.incrementAndGet();
+    if (name.endsWith(RunFileLayout.LOCAL_SUFFIX)) {
+      damagedRuns.addFile(name);
+    } else {
+      directory.delete(name);
+    }
+  }
+
+  private void deleteReplacedFiles() {
+    damagedRuns.deleteFiles(view.runs.local.positions()::containsRange);
   }
 
   private synchronized void replaceRuns(List<RunFile> removed, List<RunFile> added) {

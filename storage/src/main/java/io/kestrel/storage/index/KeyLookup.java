@@ -97,7 +97,7 @@ final class KeyLookup {
       positions[index] =
           readCountsByBankId.merge(keys.get(index).bankId(), 1, Integer::sum) > maxReadCount
               ? TransferIdIndex.UNRESOLVED
-              : run.manifest.findPosition(rows, offset, run.readBlock(rows, offset));
+              : run.manifest.findPosition(rows, offset, run.reader.readBlock(rows, offset));
     }
   }
 }

@@ -36,7 +36,7 @@ public final class RunCopier {
         if (file == null || !file.getRun().equals(run)) {
           throw new VerificationException("no file has " + run);
         }
-        sink.accept(file.manifest, file::readPartition);
+        sink.accept(file.manifest, file.reader::readPartition);
       }
     };
   }

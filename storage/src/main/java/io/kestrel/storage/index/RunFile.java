@@ -5,11 +5,9 @@ import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.RunFilter;
 import io.kestrel.core.store.RunManifest;
 import io.kestrel.protocol.VerificationException;
-import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.command.IdRun;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
-import io.kestrel.storage.disk.Frames;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.function.IntConsumer;
@@ -25,6 +23,7 @@ final class RunFile implements AutoCloseable {
 
   final String name;
   final RunManifest manifest;
+  final RunReader reader;
 
   private final RunManifest.Header header;
   private final RunFileLayout layout;
@@ -66,6 +65,7 @@ final class RunFile implements AutoCloseable {
     this.manifest = manifest;
     this.layout = layout;
     this.file = file;
+    reader = new RunReader(manifest, file);
     header = manifest.getHeader();
     filters = file.mapRange(layout.filtersOffset(), layout.getFiltersBytes(), arena);
     salt = header.computeSalt();
@@ -78,9 +78,8 @@ final class RunFile implements AutoCloseable {
     if (file == null) {
       return null;
     }
-    ByteReader frame = Frames.read(file, 0, RunManifest.MAX_SIZE_BYTES, 0);
-    if (frame != null) {
-      RunManifest manifest = RunManifest.decode(frame);
+    RunManifest manifest = RunReader.readManifest(file);
+    if (manifest != null) {
       RunFileLayout layout = new RunFileLayout(manifest.getHeader());
       if (file.getSize() >= layout.getDirectoryOffset(0)) {
         return new RunFile(name, manifest, layout, file);
@@ -136,56 +135,6 @@ final class RunFile implements AutoCloseable {
     }
   }
 
-  byte[] readFilters(int firstPartition, int endPartition) {
-    long offset = header.getFilterOffset(firstPartition);
-    byte[] bytes =
-        file.read(
-            layout.filtersOffset() + offset, (int) (header.getFilterOffset(endPartition) - offset));
-    manifest.verifyFilters(firstPartition, endPartition, bytes);
-    return bytes;
-  }
-
-  /** Returns the block in which a key belongs, which {@link RunManifest#findPosition} verifies. */
-  RunManifest.ProvedBlock readBlock(long[] keys, int keyOffset) {
-    int partition = manifest.findPartition(keys, keyOffset);
-    byte[] directory = readDirectory(partition);
-    return new RunManifest.ProvedBlock(
-        directory, readBlocks(partition, RunManifest.findBlock(directory, keys, keyOffset), 1));
-  }
-
-  /** Returns the verified filter, directory and rows of a partition. */
-  byte[] readPartition(int partition) {
-    byte[] bytes = new byte[header.getPartitionBytes(partition)];
-    int filterBytes = header.getFilterBytes(partition);
-    int blocksBytes = bytes.length - filterBytes;
-    // A read fills the start of its buffer, so the blocks move up to make room for the filter.
-    file.readInto(layout.getDirectoryOffset(partition), bytes, blocksBytes);
-    System.arraycopy(bytes, 0, bytes, filterBytes, blocksBytes);
-    file.readInto(layout.filtersOffset() + header.getFilterOffset(partition), bytes, filterBytes);
-    manifest.verifyPartition(partition, bytes);
-    return bytes;
-  }
-
-  /** The caller verifies the result. */
-  byte[] readDirectory(int partition) {
-    return file.read(layout.getDirectoryOffset(partition), layout.getDirectoryBytes(partition));
-  }
-
-  /** Returns up to {@code maxCount} blocks of a partition, which the caller verifies. */
-  byte[] readBlocks(int partition, int firstBlock, int maxCount) {
-    int offset = firstBlock * getBlockBytes();
-    byte[] blocks =
-        new byte
-            [Math.min(
-                maxCount * getBlockBytes(),
-                header.getRowCount(partition) * IdRows.SIZE_BYTES - offset)];
-    file.readInto(
-        layout.getDirectoryOffset(partition) + layout.getDirectoryBytes(partition) + offset,
-        blocks,
-        blocks.length);
-    return blocks;
-  }
-
   /** Closing an arena interrupts every thread, which a simulated disk's copy does not need. */
   @Override
   public void close() {
@@ -204,7 +153,7 @@ final class RunFile implements AutoCloseable {
       int keyOffset = probe.keyIndexes[firstKey + index] * IdRows.WORD_COUNT;
       int partition = manifest.findPartition(probe.keys, keyOffset);
       if (!isFilterVerified[partition]) {
-        var _ = readFilters(partition, partition + 1);
+        var _ = reader.readFilters(partition, partition + 1);
         isFilterVerified[partition] = true;
       }
       long keyHash = IdRows.computeKeyHash(salt, probe.keys, keyOffset);

@@ -56,10 +56,10 @@ final class RunMerge {
         return false;
       }
       if (nextBlock == 0) {
-        directory = run.readDirectory(partition);
+        directory = run.reader.readDirectory(partition);
         run.manifest.verifyDirectory(partition, directory);
       }
-      blocks = run.readBlocks(partition, nextBlock, READ_BLOCK_COUNT);
+      blocks = run.reader.readBlocks(partition, nextBlock, READ_BLOCK_COUNT);
       for (int start = 0; start < blocks.length; start += run.getBlockBytes()) {
         run.manifest.verifyBlock(
             directory,

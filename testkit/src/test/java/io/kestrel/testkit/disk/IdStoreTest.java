@@ -184,6 +184,31 @@ class IdStoreTest {
     assertThat(harness.listPaths(".tmp")).isEmpty();
   }
 
+  /** Each installed snapshot leaves a part of a range below its gap, and one above it. */
+  @Test
+  void keepsThePartialTablesOfRepeatedSnapshotInstallations() {
+    try (FileIdStore store = openStore(new SimulatedDisk().getRoot())) {
+      int length = store.getRangeEntryCount();
+      RangeSet skipped = new RangeSet();
+      store.reset(0);
+      appendEntries(store, 0, length);
+      long size = length;
+      for (int count = 0; count < 3; count++) {
+        runMaintenance(store);
+        appendEntries(store, size, size + length + 4);
+        runMaintenance(store);
+        appendEntries(store, size + length + 4, size + 2L * length + 4);
+        long snapshotSize = size + 5L * length - length / 2 - 1;
+        skipped.add(new PositionRange(size + 2L * length + 4, snapshotSize));
+        store.reset(snapshotSize);
+        size += 5L * length;
+        appendEntries(store, snapshotSize, size);
+      }
+
+      assertThat(store.getGaps().listRanges()).isEqualTo(skipped.listRanges());
+    }
+  }
+
   /** A mapped page beyond the end of its file fails as one on a bad sector does. */
   @Test
   void unreadableMappedFilterIsDamage(@TempDir Path path) {

@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,6 +106,30 @@ class CertifiedRunTest extends MembershipScenario {
     interceptor.clearRule();
     waitUntilComplete(joiner);
     assertFindsEveryId(joiner);
+  }
+
+  @Test
+  void joinerRequestsWholeRunsOnlyAfterTheEntriesThatItsWritesNeed() {
+    startNetworkWithHistory(4);
+    Consumer<SyncInterceptor.Transmission> link =
+        SyncInterceptor.createCappedLink(CAPPED_BYTES_PER_SECOND);
+    List<Boolean> knewIdsAtRequest = new ArrayList<>();
+    interceptor.setRule(
+        transmission -> {
+          if (transmission.getMessage() instanceof SyncRequest.GetRunPartition) {
+            knewIdsAtRequest.add(transmission.sender().getStorage().idIndex().getGaps().isEmpty());
+          }
+          if (!(transmission.getMessage() instanceof SyncRequest.GetEntries request)
+              || request.range().end()
+                  > transmission.sender().getReplica().getLedger().getCertifiedRuns().getEnd()) {
+            link.accept(transmission);
+          }
+        });
+
+    addMember(FRANKFURT);
+    runUntil("the requests", () -> knewIdsAtRequest.size() >= 20);
+
+    assertThat(knewIdsAtRequest).containsOnly(true);
   }
 
   @Test

@@ -9,7 +9,6 @@ import io.kestrel.testkit.disk.SimulatedDisk;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bit flips in a final ID run that no look-up, peer or merge reads. */
 class IdRunScrubTest extends ArchiveScenarioSteps {
@@ -37,7 +36,6 @@ class IdRunScrubTest extends ArchiveScenarioSteps {
   }
 
   @Test
-  @ExpectedToFail(value = "No scrub reads the ID runs.", withExceptions = AssertionError.class)
   void damagedRunIsRepairedBeforeItsNextRead() {
     assertThat(index.readPartition(run, lastPartition)).as("the damaged partition").isNotNull();
   }

@@ -17,6 +17,7 @@ import io.kestrel.protocol.entry.Entry;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -174,12 +175,12 @@ final class HistoryPruner {
     RunManifest manifest = index.findManifest(finalRun);
     if (manifest != null) {
       Runnable deletion =
-          () ->
-              index.listLocalRuns().stream()
-                  .filter(
-                      run ->
-                          finalRun.coversRun(run) && finalRun.end() <= entries.getRetentionFloor())
-                  .forEach(this::dropRun);
+          () -> {
+            if (finalRun.end() <= entries.getRetentionFloor()) {
+              index.listLocalRuns().stream().filter(finalRun::coversRun).forEach(this::dropRun);
+              index.deleteDamagedRuns(PositionRange.fromRun(finalRun));
+            }
+          };
       verifyObjects(
           archive,
           range,
@@ -237,12 +238,24 @@ final class HistoryPruner {
             });
   }
 
-  /** Returns a final run below {@code end} that has its filters here, and covers a local run. */
+  /**
+   * Returns a final run below {@code end} that has its filters here, and covers a local or damaged
+   * run.
+   */
   private @Nullable IdRun findExpiredRun(long end) {
-    List<IdRun> localRuns = index.listLocalRuns();
+    List<PositionRange> storedRanges =
+        Stream.concat(
+                index.listLocalRuns().stream().map(PositionRange::fromRun),
+                index.listDamagedRanges().stream())
+            .toList();
     return context.signer().ledger().getCertifiedRuns().runs().stream()
         .filter(
-            run -> run.end() <= end && isFinal(run) && localRuns.stream().anyMatch(run::coversRun))
+            run ->
+                run.end() <= end
+                    && isFinal(run)
+                    && storedRanges.stream()
+                        .anyMatch(
+                            range -> run.start() <= range.start() && range.end() <= run.end()))
         .filter(run -> index.findManifest(run) != null)
         .findFirst()
         .orElse(null);

@@ -31,6 +31,9 @@ public final class BackfillSources {
   /** Four heartbeats without a cut: the backfill may be what delays the live chains. */
   private static final long YIELD_AFTER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A transfer without a response for this long has ended or stalled. */
+  private static final long RECEPTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final int MICROS_PER_SECOND = 1_000_000;
 
   private final BackfillThrottle throttle;
@@ -46,6 +49,8 @@ public final class BackfillSources {
   private final Scheduler scheduler;
   private final Runnable onCapacityAvailable;
   private int inFlightCount;
+  private long entryReceptionEndNanos = Long.MIN_VALUE;
+  private long filterReceptionEndNanos = Long.MIN_VALUE;
 
   /** {@code onCapacityAvailable} is called when a request has ended and its bytes are paid for. */
   public BackfillSources(
@@ -74,6 +79,15 @@ public final class BackfillSources {
     boolean orderingLags =
         scheduler.getMonotonicNanos() - executor.getLastProgressNanos() > YIELD_AFTER_NANOS;
     return budget.getDelayNanos() <= 0 && !(orderingLags && inFlightCount > 0);
+  }
+
+  boolean isReceivingEntriesOrFilters() {
+    return scheduler.getMonotonicNanos()
+        < Math.max(entryReceptionEndNanos, filterReceptionEndNanos);
+  }
+
+  void endFilterReception() {
+    filterReceptionEndNanos = Long.MIN_VALUE;
   }
 
   /** Divides the segments among the responsive followers, or returns null if there is none. */
@@ -169,6 +183,7 @@ public final class BackfillSources {
         outcome -> {
           inFlightCount--;
           if (outcome instanceof RequestOutcome.Verified<T> verified) {
+            recordReception(request);
             budget.charge(
                 (int)
                     (verified.sizeBytes()
@@ -179,5 +194,14 @@ public final class BackfillSources {
           onOutcome.accept(outcome);
           scheduler.schedule(budget.getDelayNanos(), onCapacityAvailable);
         });
+  }
+
+  private void recordReception(SyncRequest request) {
+    long endNanos = scheduler.getMonotonicNanos() + RECEPTION_TIMEOUT_NANOS;
+    if (request instanceof SyncRequest.GetEntries) {
+      entryReceptionEndNanos = endNanos;
+    } else if (request instanceof SyncRequest.GetRunFilters) {
+      filterReceptionEndNanos = endNanos;
+    }
   }
 }

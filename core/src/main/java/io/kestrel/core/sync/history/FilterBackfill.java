@@ -87,6 +87,9 @@ public final class FilterBackfill {
             : ledger.getCertifiedRuns().runs().stream()
                 .filter(run -> isNeeded(run, unknown) || indexer.lacksEntries(run, unknown))
                 .toList();
+    if (neededRuns.isEmpty()) {
+      sources.endFilterReception();
+    }
     for (Download download : List.copyOf(downloads.values())) {
       if (download.inFlightCount == 0 && !neededRuns.contains(download.run)) {
         finishDownload(download, store::discardFilters);
@@ -95,6 +98,13 @@ public final class FilterBackfill {
     for (IdRun run : neededRuns) {
       unknown.remove(PositionRange.fromRun(run));
       sendRequests(downloads.computeIfAbsent(run, Download::new));
+    }
+    // Stored entries are indexed only together with the rest of their run's range.
+    long length = store.getRangeEntryCount();
+    for (PositionRange range : List.copyOf(unknown.listRanges())) {
+      unknown.add(
+          new PositionRange(
+              range.start() / length * length, Math.ceilDiv(range.end(), length) * length));
     }
     return unknown;
   }

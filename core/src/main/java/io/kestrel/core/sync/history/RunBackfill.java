@@ -45,6 +45,10 @@ public final class RunBackfill {
   private @Nullable RunManifest manifest;
 
   private final Deque<Integer> unrequestedPartitions = new ArrayDeque<>();
+
+  /** The partitions that may be intact in this replica's damaged copy of the run. */
+  private final Deque<Integer> uncopiedPartitions = new ArrayDeque<>();
+
   private int inFlightCount;
   private long progressNanos;
 
@@ -70,8 +74,11 @@ public final class RunBackfill {
     if (manifest == null && !neededRuns.isEmpty()) {
       manifest = neededRuns.getFirst();
       progressNanos = scheduler.getMonotonicNanos();
-      IntStream.range(0, manifest.getHeader().getPartitionCount())
-          .forEach(unrequestedPartitions::add);
+      Deque<Integer> partitions =
+          storage.idIndex().listDamagedRanges().contains(manifest.getHeader().range())
+              ? uncopiedPartitions
+              : unrequestedPartitions;
+      IntStream.range(0, manifest.getHeader().getPartitionCount()).forEach(partitions::add);
     }
     if (manifest != null) {
       continueRun(manifest, neededRuns);
@@ -87,8 +94,13 @@ public final class RunBackfill {
     // Peers delete a run soon after its merge is certified.
     if (neededRuns.stream().map(RunManifest::getRun).noneMatch(current.getRun()::equals)) {
       finishRun(() -> storage.idIndex().discardPartitions(current));
+    } else if (!uncopiedPartitions.isEmpty()) {
+      copyNextPartition(current);
     } else if (unrequestedPartitions.isEmpty()) {
       finishRun(() -> storage.idIndex().addFetchedRun(current));
+    } else if (!indexer.areAllBanksComplete() && sources.isReceivingEntriesOrFilters()) {
+      // Writes wait for those, and all share the backfill's rate.
+      progressNanos = scheduler.getMonotonicNanos();
     } else {
       sendRequests(current);
     }
@@ -100,7 +112,7 @@ public final class RunBackfill {
         ? List.of()
         : ledger.getCertifiedRuns().runs().stream()
             .filter(run -> indexer.lacksEntries(run, unstored) || isMostlyUnstored(run, unstored))
-            .flatMap(run -> Stream.ofNullable(storage.idIndex().findManifest(run)))
+            .flatMap(run -> Stream.ofNullable(storage.idIndex().findReadableManifest(run)))
             .toList();
   }
 
@@ -109,9 +121,35 @@ public final class RunBackfill {
         < run.end() - run.start();
   }
 
+  private void copyNextPartition(RunManifest current) {
+    if (inFlightCount > 0) {
+      return;
+    }
+    int partition = uncopiedPartitions.remove();
+    inFlightCount++;
+    workers.submit(
+        Workers.Pool.MAINTENANCE,
+        () -> {
+          byte[] bytes = storage.idIndex().readPartition(current.getRun(), partition);
+          if (bytes != null) {
+            storage.idIndex().writePartition(current, partition, bytes);
+          }
+          return bytes != null;
+        },
+        isCopied -> {
+          inFlightCount--;
+          progressNanos = scheduler.getMonotonicNanos();
+          if (!isCopied) {
+            unrequestedPartitions.add(partition);
+          }
+          requestPartitions();
+        });
+  }
+
   private void sendRequests(RunManifest current) {
     // A run that can be built here does not cross the wide-area links.
     boolean isBuildable = current.getRun().start() >= storage.entries().getRetentionFloor();
+
     while (!unrequestedPartitions.isEmpty() && inFlightCount < MAX_IN_FLIGHT_COUNT) {
       PublicKey peer = isBuildable ? sources.selectLocalPeer(peers) : sources.selectPeer(peers);
       if (peer == null) {
@@ -148,6 +186,7 @@ public final class RunBackfill {
     }
     inFlightCount++;
     unrequestedPartitions.clear();
+    uncopiedPartitions.clear();
     workers.submit(
         Workers.Pool.MAINTENANCE,
         () -> {

@@ -84,7 +84,9 @@ public final class RunMaintenance {
       environment
           .diagnostics()
           .recordEvent(
-              "id_run_damaged", "damagedRunCount=%d; each is built again", reportedDamageCount);
+              "id_run_damaged",
+              "damagedRunCount=%d; each is fetched or built again",
+              reportedDamageCount);
     }
     List<IdRun> localRuns = store.listLocalRuns();
     Set<IdRun> retainedRuns = updateRetainedRuns(localRuns);
