@@ -459,7 +459,8 @@ public final class FileIdStore implements IdStore, AutoCloseable {
               view ->
                   Optional.of(file)
                       .filter(view.runs::containsFile)
-                      .map(open -> read.apply(open.reader)))
+                      .map(open -> open.reader)
+                      .flatMap(reader -> Optional.ofNullable(read.apply(reader))))
           .orElse(null);
     } catch (VerificationException _) {
       catalog.deleteDamagedRun(file);
