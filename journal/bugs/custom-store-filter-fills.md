@@ -6,9 +6,9 @@
 
 **Cause.** The state carries the sent IDs in a Bloom filter of 32 KiB.
 
-**Fix.** The filter grows by segments of 128 KiB to 2 MiB, with 12 hashes each. The first segment keeps the old layout, so old states open unchanged.
+**Fix.** The filter grows by segments of 128 KiB to 128 MiB. Those up to 2 MiB have 12 hashes, and each later one has one more, so that the rates add up to under 0.2%. The first segment keeps the old layout, so old states open unchanged.
 
-**Cost.** No ID may be forgotten, and such a store rewrites the whole state before each request: by calculation 416 KiB after 100,000 transfers. The growth therefore ends at about 4 MiB and 1.9 million IDs, after which the last segment fills.
+**Cost.** No ID may be forgotten, and such a store rewrites the whole state before each request: by calculation 416 KiB after 100,000 transfers. A first fix therefore ended the growth at 4 MiB and 1.9 million IDs, and the filter filled again. No filter of that size can keep the rate, so the state now has 8 MiB beyond that count, and doubles with it. A `BitSet` ends at 256 MiB, or about 88 million IDs. Release 0.4.0 cannot read a state of over 4 MiB.
 A store avoids the filter by overriding `getSentIds`. A filter that 0.3.0 has filled keeps its false positives.
 
-**Tests.** `StateStoreTest.customStoreRefusesNewIdsAfterManyTransfers` and `SentIdFilterTest`, whose case of 4 million keys is expected to fail.
+**Tests.** `StateStoreTest.customStoreRefusesNewIdsAfterManyTransfers` and `SentIdFilterTest`.

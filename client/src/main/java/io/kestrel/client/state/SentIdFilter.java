@@ -45,10 +45,17 @@ public final class SentIdFilter implements Encodable {
 
   private static final int FIRST_INDEX_BIT_COUNT = 18;
 
-  /** A full segment has about 1 false positive in 4,000. */
+  private static final int MIN_HASH_COUNT = 12;
+
+  /** The largest segment with {@link #MIN_HASH_COUNT}. Each later one has one more hash. */
+  private static final int UNIFORM_SIZE_EXPONENT = 24;
+
+  /**
+   * A full segment has at most about 1 false positive in 4,000, and all together 1 in 570.
+   */
   private static final List<Segment> SEGMENTS = createSegments();
 
-  /** Bounds each save of the state, at about 4 MiB and 1.9 million keys. */
+  /** The most that a {@link BitSet} can index: 256 MiB, for about 88 million keys. */
   private static final int MAX_BIT_COUNT = SEGMENTS.get(SEGMENTS.size() - 1).getEndIndex();
 
   private final BitSet bits;
@@ -69,9 +76,10 @@ public final class SentIdFilter implements Encodable {
     int firstBitCount = 1 << FIRST_INDEX_BIT_COUNT;
     List<Segment> segments =
         new ArrayList<>(List.of(new Segment(0, firstBitCount, 3, firstBitCount / 16)));
-    for (int bitCount = 1 << 20; bitCount <= 1 << 24; bitCount *= 2) {
-      segments.add(
-          new Segment(segments.get(segments.size() - 1).getEndIndex(), bitCount, 12, bitCount / 2));
+    for (int exponent = 20; exponent <= 30; exponent++) {
+      int offset = segments.get(segments.size() - 1).getEndIndex();
+      int hashCount = MIN_HASH_COUNT + Math.max(0, exponent - UNIFORM_SIZE_EXPONENT);
+      segments.add(new Segment(offset, 1 << exponent, hashCount, 1 << (exponent - 1)));
     }
     return List.copyOf(segments);
   }
@@ -81,6 +89,9 @@ public final class SentIdFilter implements Encodable {
     union.or(bits);
     int keyIndex = 0;
     for (Segment segment : SEGMENTS) {
+      if (keyIndex == keys.length) {
+        break;
+      }
       int setCount = union.get(segment.offset, segment.getEndIndex()).cardinality();
       boolean isLast = segment.getEndIndex() == MAX_BIT_COUNT;
       for (; keyIndex < keys.length && (isLast || setCount < segment.maxSetCount); keyIndex++) {

@@ -7,7 +7,6 @@ import io.kestrel.protocol.codec.ByteWriter;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SentIdFilterTest {
   @Test
@@ -28,10 +27,6 @@ class SentIdFilterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "The filter stops growing at 4 MiB, because a custom store saves it for each request.",
-      withExceptions = AssertionError.class)
   void keepsFourMillionKeysWithFewFalsePositives() {
     Random random = new Random(1);
 
