@@ -57,12 +57,9 @@ export function decodeTransferEntry(entry: Buffer): TransferEntry {
   return { ...fields, uetrLinkIndex: reader.readU8() };
 }
 
-/** Returns the ID that records the corrected resend of a UETR whose entry has other content. */
-export function deriveCorrectionId(uetr: string): string {
-  return createHash("sha256")
-    .update(`${LINK_ID_PREFIX}00${uetr}`, "hex")
-    .digest("hex")
-    .slice(0, 32);
+/** Returns the ID that records the corrected resend of an added key whose entry has other content. */
+export function deriveCorrectionId(key: string): string {
+  return createHash("sha256").update(`${LINK_ID_PREFIX}00${key}`, "hex").digest("hex").slice(0, 32);
 }
 
 /** Returns the ID under which a look-up finds one of the entries that added a UETR to `key`. */

@@ -17,6 +17,7 @@ import {
 import { open, type FileHandle } from "node:fs/promises";
 import { dirname, resolve } from "node:path";
 import { crc32 } from "node:zlib";
+import { OwnerFile } from "./owner-file.js";
 
 export const KEY_DIGITS = 32;
 export const RECORD_DIGITS = 48;
@@ -115,6 +116,7 @@ export class IdLog {
   readonly hasLostRecords: boolean;
   /** Has the log ID and a durable size. It is a lower bound, so it needs no lock and no sync. */
   readonly extentPath: string;
+  readonly ownerFile: OwnerFile;
   private maxSize = 0;
   private isTruncated = false;
 
@@ -125,6 +127,7 @@ export class IdLog {
     this.logId = readOrWriteHeader(path);
     this.path = realpathSync(path);
     this.extentPath = `${this.path}.extent`;
+    this.ownerFile = new OwnerFile(this.path);
     const extent = existsSync(this.extentPath) ? readFileSync(this.extentPath, "latin1") : "";
     const [, logId, size] = EXTENT_PATTERN.exec(extent) ?? [];
     this.hasLostRecords =
@@ -159,14 +162,16 @@ export class IdLog {
     const lines = new Set(records.map(formatRecord));
     const start = this.getSize();
     let durableSize = 0;
-    await useFile(this.path, constants.O_WRONLY | constants.O_APPEND, async (file) => {
-      await file.write(`\n${[...lines].map(appendChecksum).join("\n")}\n`);
-      if (isDurable) {
-        const size = this.getSize();
-        await file.datasync();
-        durableSize = size;
-      }
-    });
+    await this.ownerFile.runAppend(() =>
+      useFile(this.path, constants.O_WRONLY | constants.O_APPEND, async (file) => {
+        await file.write(`\n${[...lines].map(appendChecksum).join("\n")}\n`);
+        if (isDurable) {
+          const size = this.getSize();
+          await file.datasync();
+          durableSize = size;
+        }
+      }),
+    );
     // Node continues a short write, and another process may append in between.
     await this.scanRecords(start, this.getSize(), (record) => lines.delete(formatRecord(record)));
     if (lines.size > 0) {

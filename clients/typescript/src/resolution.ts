@@ -127,6 +127,20 @@ export function resolveItem<Entry extends TransferEntry>(
       ? { status: "conflict", entry }
       : { status: "look up", keys: [earlier.missingId] };
   }
+  for (const duplicate of isSamePayment && item.kind !== Kind.Cancellation ? duplicates : []) {
+    // A look-up of an added key compares the duplicate's content, unless it finds a correction.
+    const { item: recorded, uetrLinkIndex } = duplicate;
+    const addedKey = listKeys(recorded).find((key) => key !== findDuplicateKey(duplicate));
+    if (
+      addedKey !== undefined &&
+      uetrLinkIndex === undefined &&
+      !isResendOf(entry.item, recorded, recorded, mayHaveHistory) &&
+      !entriesByKey.has(deriveCorrectionId(addedKey))
+    ) {
+      const id = deriveCorrectionId(addedKey);
+      return { status: "send", next: { ...item, id, alternateId: addedKey, hasDerivedId: true } };
+    }
+  }
   if (isSamePayment && missingKeys.size > 0) {
     // Recording the claimed key as a duplicate keeps a later submission from paying under it.
     return {

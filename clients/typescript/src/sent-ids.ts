@@ -186,6 +186,12 @@ export class SentIds {
           `remove it and "${log.extentPath}", and pass earlier IDs to resubmitTransfers`,
       );
     }
+    if (log.ownerFile.hasOverlap()) {
+      throw new Error(
+        `two machines wrote stateFile="${log.path}" concurrently, so any ID may have been sent; ` +
+          `remove it, "${log.extentPath}" and "${log.ownerFile.overlapPath}", and pass earlier IDs to resubmitTransfers`,
+      );
+    }
     const idsByKey = this.mapByKey(ids);
     const { marks, logSize } = await index.findMarks(new Set(idsByKey.keys()));
     const isRefusable = ([key, id]: [string, string]) =>

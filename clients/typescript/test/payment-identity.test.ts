@@ -8,6 +8,7 @@ import { after, beforeEach, test, type TestContext } from "node:test";
 import { Cluster } from "../src/cluster.js";
 import { encodeI64, encodeUnsigned } from "../src/codec.js";
 import { SigningContext } from "../src/crypto.js";
+import { deriveCorrectionId } from "../src/entry.js";
 import type { BankClient, Outcome, Transfer } from "../src/index.js";
 import { SentIds } from "../src/sent-ids.js";
 import { createItem, encodeItem, Kind, NO_CONTENT } from "../src/transfer.js";
@@ -126,6 +127,19 @@ test("lets a corrected UETR exclude a later one", async () => {
   assert.equal(await submitPayment(first, { alternateId: second }), "saved 0");
   assert.equal(await submitPayment(third, { alternateId: second }), "conflict 0");
   assert.equal(await submitPayment(first), "saved 0");
+  assert.equal(region.paymentCount, 1);
+});
+
+test("records the correction of an added alternate ID, which a look-up follows", async () => {
+  assert.equal(await submitPayment(first), "saved 0");
+  assert.equal(await submitPayment(first, { alternateId: second, amount: 6n }), "conflict 0");
+
+  assert.equal(await submitPayment(first, { alternateId: second }), "saved 0");
+
+  // An unrecorded ID would be paid.
+  const correctionId = deriveCorrectionId(second.replaceAll("-", ""));
+  const uuid = correctionId.replace(/(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+  assert.equal(await submitPayment(uuid), "saved 0");
   assert.equal(region.paymentCount, 1);
 });
 

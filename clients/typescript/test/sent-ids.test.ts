@@ -13,6 +13,7 @@ import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
 import { after, beforeEach, test } from "node:test";
 import { IdLog } from "../src/id-log.js";
+import { OwnerFile } from "../src/owner-file.js";
 import { SentIds, type IdScope } from "../src/sent-ids.js";
 
 const directory = mkdtempSync(join(tmpdir(), "kestrel-sent-ids-"));
@@ -46,6 +47,31 @@ async function sendAndIndex(ids: string[], expiryMillis?: bigint): Promise<void>
   await markSent(sentIds, ids, expiryMillis);
   await sentIds.close(Infinity);
 }
+
+test("refuses nothing after another machine overwrote an append", async () => {
+  const sentIds = openSentIds();
+  const prefix = readFileSync(stateFile);
+
+  const append = new OwnerFile(stateFile, 1).runAppend(async () => {
+    await markSent(sentIds, ["a"]);
+    // NFS writes at the offset that the other machine read at its start.
+    const padding = Buffer.alloc(sentIds.getLogOffset() - prefix.length, "\n");
+    writeFileSync(stateFile, Buffer.concat([prefix, padding]));
+  });
+
+  await assert.rejects(append, /another machine/);
+  await assert.rejects(sentIds.refuseIds(["a"]), /two machines/);
+  await assert.rejects(openSentIds().refuseIds(["a"]), /two machines/);
+});
+
+test("refuses new IDs after machines have appended in turn", async () => {
+  const sentIds = openSentIds();
+  await markSent(sentIds, ["a"]);
+  await new OwnerFile(stateFile, 1).runAppend(async () => {});
+  await markSent(sentIds, ["b"]);
+
+  assert.deepEqual(await listRefused(sentIds, ["a", "b", "c"]), ["c"]);
+});
 
 test("forgets an ID only by an absence after its latest expiry", async () => {
   const sentIds = openSentIds();
