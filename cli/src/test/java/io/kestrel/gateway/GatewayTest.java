@@ -1,5 +1,7 @@
 package io.kestrel.gateway;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.kestrel.cli.CommandResult.runCommand;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -202,10 +204,7 @@ class GatewayTest extends GatewayTestBase {
             "--tls-client-ca=" + caller.certificateFile());
     try (GatewayProcess server = new GatewayProcess(network.getProfileFile(3), options)) {
       HttpRequest request = server.createRequest("/metrics").build();
-      SslContextBuilder context =
-          SslContextBuilder.forClient()
-              .sslProvider(SslProvider.JDK)
-              .trustManager(identity.certificateFile().toFile());
+      SslContextBuilder context = createTlsClient(identity);
 
       assertThatThrownBy(() -> sendHttps(context, request)).isInstanceOf(IOException.class);
       context.keyManager(identity.certificateFile().toFile(), identity.keyFile().toFile());
@@ -213,6 +212,49 @@ class GatewayTest extends GatewayTestBase {
       context.keyManager(caller.certificateFile().toFile(), caller.keyFile().toFile());
       assertThat(sendHttps(context, request)).contains("kestrel_gateway_ready");
     }
+  }
+
+  @Test
+  void rejectsAClientCertificateThatItsAuthorityHasRevoked() throws Exception {
+    SelfSignedIdentity identity = SelfSignedIdentity.createFiles(directory, "server");
+    try (CertificateAuthority authority = new CertificateAuthority(directory)) {
+      SelfSignedIdentity valid = authority.issueCertificate("valid");
+      SelfSignedIdentity revoked = authority.issueCertificate("revoked");
+      authority.revokeCertificate(revoked);
+      List<String> options =
+          List.of(
+              "--tls-certificate=" + identity.certificateFile(),
+              "--tls-key=" + identity.keyFile(),
+              "--tls-client-ca=" + authority.getCertificateFile());
+      try (GatewayProcess server = new GatewayProcess(network.getProfileFile(3), options)) {
+        HttpRequest request = server.createRequest("/metrics").build();
+        SslContextBuilder context = createTlsClient(identity);
+
+        context.keyManager(valid.certificateFile().toFile(), valid.keyFile().toFile());
+        assertThat(sendHttps(context, request)).contains("kestrel_gateway_ready");
+        context.keyManager(revoked.certificateFile().toFile(), revoked.keyFile().toFile());
+        assertThatThrownBy(() -> sendHttps(context, request)).isInstanceOf(IOException.class);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"RSA", "RSASSA-PSS", "Ed25519"})
+  void servesHttpsWithEachKeyAlgorithm(String algorithm) throws Exception {
+    SelfSignedIdentity identity = SelfSignedIdentity.createFiles(directory, algorithm, algorithm);
+    List<String> options =
+        List.of(
+            "--tls-certificate=" + identity.certificateFile(), "--tls-key=" + identity.keyFile());
+    try (GatewayProcess server = new GatewayProcess(network.getProfileFile(3), options)) {
+      assertThat(sendHttps(createTlsClient(identity), server.createRequest("/metrics").build()))
+          .contains("kestrel_gateway_ready");
+    }
+  }
+
+  private static SslContextBuilder createTlsClient(SelfSignedIdentity server) {
+    return SslContextBuilder.forClient()
+        .sslProvider(SslProvider.JDK)
+        .trustManager(server.certificateFile().toFile());
   }
 
   @Test
@@ -550,12 +592,17 @@ class GatewayTest extends GatewayTestBase {
       revoked.waitUntilReady();
       revoked.sendPost("/v1/transfers", formatTransfer(id, 500, "1"));
       assertThat(readFeed(revoked, 0, 1)).isNotEmpty();
+      Path group = directory.resolve("revoked.group");
+      network.runAsBank(2, "group", "create", group, "--leg=500,200,4,EUR", "--expires-in=1h");
+      revoked.downloadPostReply(
+          "/v1/groups/sign", Files.readAllBytes(group), directory.resolve("signed.group"));
 
       network.executeCommand(List.of(new RegistryOperation.RevokeBankKey(5, 0)));
 
       HttpRequest.Builder request = revoked.createRequest("/v1/feed?from=0");
       Polling.waitUntil(() -> revoked.sendRequest(request).status() == 403, Duration.ofSeconds(30));
       assertReply(revoked.sendRequest(request), 403, "key_revoked");
+      assertReply(revoked.sendFile("/v1/groups/sign", group), 403, "key_revoked");
     }
   }
 

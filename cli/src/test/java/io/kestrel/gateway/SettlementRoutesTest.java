@@ -1,5 +1,6 @@
 package io.kestrel.gateway;
 
+import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -109,6 +110,17 @@ class SettlementRoutesTest extends GatewayTestBase {
         422,
         "/transfer/result",
         "return_exceeds_original");
+    String payment =
+        "{'transfer_id': '" + UUID.randomUUID() + "', 'payer_account': 100, 'payee_account': 200, 'currency': 'EUR',";
+    assertReply(sendJson("/v1/transfers", payment + " 'amount': '1'}"), 200, "/status", "saved");
+    String addedId = UUID.randomUUID().toString();
+    String resend = payment + " 'amount': '2', 'alternate_id': '" + addedId + "'}";
+    assertReply(sendJson("/v1/transfers", resend), 409, "/transfer/amount", "1.00");
+    assertReply(
+        sendJson(path + "/return", "{'transfer_id': '" + addedId + "', 'amount': '1'}"),
+        409,
+        "/transfer/amount",
+        "1.00");
     Reply totals = gateway.sendGet(path + "/returns");
     assertReply(totals, 200, "/returnable_amount", "40.00");
     assertSchema(totals, "Returns");

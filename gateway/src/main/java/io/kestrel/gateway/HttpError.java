@@ -1,5 +1,6 @@
 package io.kestrel.gateway;
 
+import org.jspecify.annotations.Nullable;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
@@ -27,7 +28,11 @@ final class HttpError extends RuntimeException {
   private final String code;
 
   HttpError(int status, String code, String detail) {
-    super(abbreviateDetail(detail), null, false, false);
+    this(status, code, detail, null);
+  }
+
+  private HttpError(int status, String code, String detail, @Nullable KestrelException cause) {
+    super(abbreviateDetail(detail), cause, false, false);
     this.status = status;
     this.code = code;
   }
@@ -68,7 +73,8 @@ final class HttpError extends RuntimeException {
         ? new HttpError(
             selectStatus(cause.getCode()),
             cause.getCode().name().toLowerCase(Locale.ROOT),
-            String.valueOf(cause.getMessage()))
+            String.valueOf(cause.getMessage()),
+ cause)
         : exception;
   }
 

@@ -1,5 +1,9 @@
 package io.kestrel.gateway;
 
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.client.KestrelException;
+import java.util.concurrent.CompletionException;
+import java.time.Duration;
 import static io.kestrel.gateway.HttpError.awaitAnswer;
 import static java.net.HttpURLConnection.HTTP_OK;
 
@@ -38,6 +42,8 @@ record SettlementRoutes(
     ResponseWriter responseWriter) {
   /** The largest group retains about the memory of this many open transfers. */
   private static final int GROUP_TRANSFER_COUNT = 128;
+
+  private static final Duration KEY_CHECK_TIMEOUT = Duration.ofSeconds(3);
 
   /** The body of a commit, a rejection or a return, whose currency only the ledger knows. */
   private record Reply(UUID id, @Nullable String amount, byte[] reference) {
@@ -195,7 +201,16 @@ record SettlementRoutes(
         getDeadline(object));
   }
 
+  /** A signature needs no ledger, so only the voters' report of a revocation prevents it. */
   private Response signGroup(GroupProposal proposal) {
+    try {
+      bank.withTimeout(KEY_CHECK_TIMEOUT).checkWritable().join();
+    } catch (CompletionException exception) {
+      if (exception.getCause() instanceof KestrelException cause
+          && cause.getCode() == ErrorCode.KEY_REVOKED) {
+        throw HttpError.convertFailure(exception);
+      }
+    }
     return createFileResponse(awaitAnswer(bank.signGroup(proposal)));
   }
 
