@@ -1,6 +1,6 @@
 // Watches a sandbox in Chromium. The tests run in order, and leave screenshots in target/.
 import assert from "node:assert/strict";
-import { execFile, execFileSync } from "node:child_process";
+import { execFile, execFileSync, spawn } from "node:child_process";
 import { mkdirSync, mkdtempSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { get } from "node:http";
 import { randomInt } from "node:crypto";
@@ -165,6 +165,19 @@ test("refuses writes and foreign host names", async () => {
   assert.equal((await fetch(`${url}network.json`, { method: "POST" })).status, 405);
   const [response] = await once(get(url, { headers: { Host: "example.net" } }), "response");
   assert.equal(response.resume().statusCode, 403);
+});
+
+test("accepts the public host name with --behind-proxy", async (context) => {
+  const address = `127.${randomInt(1, 256)}.${randomInt(256)}.1:7502`;
+  const options = ["--profile", "clients/operator.toml", "--listen", address, "--behind-proxy"];
+  const dashboard = spawn(KESTREL, ["dashboard", ...options], { cwd: directory });
+  context.after(() => dashboard.kill());
+  await once(dashboard.stdout, "data");
+
+  const request = get(`http://${address}/`, { headers: { Host: "example.net" } });
+
+  const [response] = await once(request, "response");
+  assert.equal(response.resume().statusCode, 200);
 });
 
 test("shows markup from a replica as text, and its sync progress", async () => {

@@ -26,22 +26,24 @@ public final class Dashboard implements Closeable {
       Pattern.compile("(localhost|127(\\.[0-9]+){3}|\\[[0:]+1])(:[0-9]+)?");
 
   private final NetworkMonitor monitor;
-  private final boolean isLoopback;
+  private final boolean requiresLoopbackHost;
   private final PageServer server;
 
   /**
    * Starts listening on {@code address}.
    *
    * @param operators returns the client of a region, the same one at each call
+   * @param isBehindProxy whether a proxy may forward any {@code Host} header
    */
   public Dashboard(
       InetSocketAddress address,
       Genesis genesis,
       String firstRegion,
-      Function<String, OperatorClient> operators)
+      Function<String, OperatorClient> operators,
+      boolean isBehindProxy)
       throws IOException {
     monitor = new NetworkMonitor(genesis, firstRegion, operators);
-    isLoopback = !address.isUnresolved() && address.getAddress().isLoopbackAddress();
+    requiresLoopbackHost = !isBehindProxy && !address.isUnresolved() && address.getAddress().isLoopbackAddress();
     server = new PageServer(address, this::createPage);
   }
 
@@ -53,7 +55,7 @@ public final class Dashboard implements Closeable {
   private Page createPage(HttpExchange exchange) throws IOException {
     // Another site could otherwise read the page by pointing its own DNS name at loopback.
     String host = String.valueOf(exchange.getRequestHeaders().getFirst("Host"));
-    if (isLoopback && !LOOPBACK_HOST.matcher(host).matches()) {
+    if (requiresLoopbackHost && !LOOPBACK_HOST.matcher(host).matches()) {
       return Page.createText(
           HTTP_FORBIDDEN, "expected localhost or a loopback address in the Host header");
     }

@@ -41,7 +41,7 @@ public final class DashboardCommand implements Callable<Integer> {
   @Option(
       names = "--behind-proxy",
       description =
-          "Allow a --listen address other than loopback, because a proxy provides TLS and a login.")
+          "Allow any --listen address and Host header, because a proxy provides TLS and a login.")
   private boolean isBehindProxy;
 
   @Mixin private ProfileOptions profileOptions;
@@ -76,7 +76,7 @@ public final class DashboardCommand implements Callable<Integer> {
     }
     Genesis genesis = GenesisFile.read(profile.genesisFile());
     try {
-      return new Dashboard(socketAddress, genesis, profile.region(), sessions::getOperator);
+      return new Dashboard(socketAddress, genesis, profile.region(), sessions::getOperator, isBehindProxy);
     } catch (SocketException exception) {
       throw new InputException(
           "cannot listen on --listen=%s (%s); choose a free port on an address of this machine"
