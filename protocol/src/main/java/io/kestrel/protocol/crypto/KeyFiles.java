@@ -49,8 +49,13 @@ public final class KeyFiles {
    * Durably creates {@code file} with mode 0600 and ASCII {@code text}. It never replaces a file.
    */
   public static void writeSecret(Path file, String text) throws IOException {
-    try (OutputStream output = PrivateFiles.openOutputStream(file, CREATE_NEW, SYNC)) {
+    OutputStream output = PrivateFiles.openOutputStream(file, CREATE_NEW, SYNC);
+    try (output) {
       output.write(text.getBytes(ISO_8859_1));
+    } catch (IOException exception) {
+      // An incomplete file would make the retry fail too.
+      Files.deleteIfExists(file);
+      throw exception;
     }
     DurableDirectories.syncDirectory(requireNonNull(file.toAbsolutePath().getParent()));
   }
