@@ -18,8 +18,7 @@ It therefore skips the request for 2 s, and does not attest. After that it absta
 **Clients.** Replicas push the number of moves. When f + 1 voters of any open session report a higher one, the SDK asks them for each of its banks' homes.
 Acting on `WRONG_REGION` alone would have been simpler, but a region that is down sends none.
 
-A proof of absence holds for one chain's time. A state file that has used two active homes for a bank therefore accepts none for it, and an expired request ends as unknown.
-Absences per home generation would lift that.
+A proof of absence holds for one chain's time. A state file that has used two active homes for a bank therefore accepts only [one of the latest home generation](bugs/moved-bank-never-refused.md).
 
 **Tests.** `BankMoveTest` has six moves under 100 calls a second with no refusal and each receipt within 5 s of virtual time. It also has the late batch, with a mutation.
 `kestrel simulate --scenario moves` moves banks under all faults; its first 400 seeds pass.

@@ -12,6 +12,9 @@ A message or a file learns its keys during the call. It relies on the baseline a
 
 **A regression.** A repeated pacs.004 spent its deadline on the returns that were recorded, two reads each in sequence, and stopped making progress. An independent, model-run test found that. Those are now looked up concurrently; only that test's script covers it.
 
+**A failed read.** A read that failed before the deadline, as with `BEHIND` on a stale ledger, ended a return with an exception, and a commit at the gateway with 503, even if an earlier call had sent the ID. A model-run check of the clients' records showed it.
+A transient failure now ends the call by the rules of a refusal (`OpenSubmissionTest.givesAnOutcomeAfterATransientFailureOfAReadOfItsCall`).
+
 **Cost.** A call that never sent its transfer now ends as refused (503), where a read's timeout gave 504. In an outage, a retry of a return that only another state file has sent is refused, like that of a payment. A large message of follow-ups ends at the timeout, with the rest pending.
 
-**Test.** `CallLifecycleTest` runs every operation through an outage, a deadline, a concurrent retry, a cancelled future and a failing signer, and fails for an operation that it does not list. Across processes: `OpenSubmissionTest.doesNotSendAnIdThatAnotherProcessRefusedDuringItsCallsRead` and `runRepeatsItsRefusedIdUnlessAnotherProcessRefusedIt`.
+**Test.** `CallLifecycleTest` runs every operation through an outage, a deadline, a concurrent retry, a cancelled future and a failing signer, and fails for a method of `BankClient` or `Feed` that returns a future and is not listed. Across processes: `OpenSubmissionTest.doesNotSendAnIdThatAnotherProcessRefusedDuringItsCallsRead` and `runRepeatsItsRefusedIdUnlessAnotherProcessRefusedIt`.

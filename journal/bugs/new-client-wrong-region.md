@@ -10,8 +10,10 @@
 
 A healthy successor can be a moment behind too, which `CurrentReadTest.givesAMovedBankNoReceiptWhileItsRetiredHomeConfirmsReads` showed. So `WRONG_REGION` counts only if the voters repeat it after a current head. That delays a true one by one read.
 
-**What remains.** Voters notice that they are cut off only after about 2 s. A key that no voter knows fails the session before this check.
+Voters notice that they are cut off only after about 2 s, and those of a slow region not at all. A repeated `WRONG_REGION` therefore becomes `BEHIND` too if that head was not current.
+
+**What remains.** A key that no voter knows fails the session before this check.
 
 **Cost.** A real mistake of that kind is named in the detail only, until the outage ends.
 
-**Test.** `BankMoveTest.refusesANewClientTemporarilyUntilTheNewHomeHasExecutedTheMove`.
+**Test.** `BankMoveTest.refusesANewClientTemporarilyUntilTheNewHomeHasExecutedTheMove` and `refusesANewClientTemporarilyBeforeTheNewHomeNoticesItsPartition`; `SubmissionTest.reportsAWrongRegionAsTemporaryWithoutACurrentHead`.

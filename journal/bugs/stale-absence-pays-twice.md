@@ -10,6 +10,9 @@
 
 **Rejected.** The head of an ordinary read: it needs the connection's region too, so a moved bank could not pay while its former home is down.
 
-**Cost.** A bank that started migrated pays nothing. A migrated bank with a history makes one current read per connection. A bank that has not migrated makes one before each request with a former key, which about doubles that request's latency; queued transfers share it.
+**Cost.** A bank that started migrated pays nothing. A migrated bank with a history makes one current read per connection. A bank that has not migrated needs one before each request with a former key, which about doubles that request's latency.
 
-**Test.** `StaleAbsenceTest`, and "a lagging voter does not hide a former key" in `payment-identity.test.ts`. `SubmissionTest.sendsLargerRequestsOnlyWhileTheClusterHasABacklog` counts requests, so its bank now starts migrated; its limits are unchanged.
+Such a bank therefore first asks all voters, in a cluster of up to 13. Every entry with a receipt has a correct voter that has executed it, so their unanimous absence needs no head. An earlier release's request that has no receipt yet can race with the call under either rule.
+After a look-up that is not unanimous, the connection reads heads for a minute.
+
+**Test.** `StaleAbsenceTest`, and "a lagging voter does not hide a former key" in `payment-identity.test.ts`. `SubmissionTest.sendsLargerRequestsOnlyWhileTheClusterHasABacklog` runs for both kinds of bank.

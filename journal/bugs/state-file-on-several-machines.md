@@ -13,7 +13,14 @@ A record of the same length leaves valid checksums, and the client could then re
 
 **Fix.** A sending process already locks one byte of a file. That byte now lies in a range chosen by the kernel's boot ID. A process that finds a lock in another range appends and sends nothing, and says why.
 
-**Limits.** It needs Linux, and locks that reach the server. The TypeScript client has no file locks, and its README requires a local file system.
+**Without shared locks.** That guard needs locks that reach the server, and the TypeScript client has none. Both clients therefore keep an `.owner` file with the machine that appended last and a counter of its changes.
+They claim it before an append and read it again afterwards, which needs only close-to-open consistency. If it has changed, the request is not sent, and the record is marked as damaged: payments go on, and refusals become unknown.
+Machines that take turns lose nothing. Outside Linux, the host name identifies a machine.
+
+**Cost.** Two small reads per sync.
+
+**Limits.** The mark follows the overwriting append, so it is missing if that process dies in between, and late while it is paused. Programs of 0.4.0 do not claim the file. Nothing has run on NFS: the tests overwrite the records themselves.
+
 The same review found that its `engines` admitted Node.js 21, 22.0 and 22.1, which lack `zlib.crc32`. They are excluded now.
 
-**Test.** `SentIdsTest.appendsNothingWhileAnotherMachineUsesTheStateFile`, in which a second process locks with another machine's hash.
+**Test.** `SentIdsTest.appendsNothingWhileAnotherMachineUsesTheStateFile`, in which a second process locks with another machine's hash. `DamagedSentIdsTest.detectsThatAnotherMachineOverwroteAnAppend`, and "refuses nothing after another machine overwrote an append" in `sent-ids.test.ts`.

@@ -1,5 +1,7 @@
 package io.kestrel.client;
 
+import io.kestrel.protocol.api.Failure;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.internal.submission.OpenCall;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +29,7 @@ public final class BankCall implements AutoCloseable {
 
   /**
    * Runs {@code steps} on this thread, and closes the call when their future completes. If the
-   * deadline passes, or the home refuses writes, before they have submitted a key, their reads fail
+   * deadline passes, the home refuses writes, or a read fails transiently, before they have submitted a key, their reads fail
    * and they can submit nothing. The result is then {@code mapUnsent} of a refused or unknown
    * outcome. Cancelling the future does not stop the steps.
    */
@@ -44,12 +46,12 @@ public final class BankCall implements AutoCloseable {
           .apply(client)
           .whenComplete(
               (value, failure) -> {
-                if (failure == null || !endIfOverdue(failure)) {
+                if (failure == null || !endIfTransient(failure)) {
                   completeResult(result, value, failure);
                 }
               });
     } catch (RuntimeException exception) {
-      if (!endIfOverdue(exception)) {
+      if (!endIfTransient(exception)) {
         close();
         throw exception;
       }
@@ -57,12 +59,25 @@ public final class BankCall implements AutoCloseable {
     return result.copy();
   }
 
-  /** Returns whether the call has ended unsent, which explains {@code failure}. */
-  private boolean endIfOverdue(Throwable failure) {
+  /**
+   * Returns whether the call has ended unsent, which explains {@code failure}. A transient failure
+   * of a read is subject to the rules of a refusal, since an earlier call may record a key.
+   */
+  private boolean endIfTransient(Throwable failure) {
     if (client.core.getScheduler().getMonotonicNanos() - call.getDeadlineNanos() >= 0) {
       call.endAtDeadline(Failures.describeCause(failure));
     }
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof KestrelException exception && isTransient(exception.getFailure())) {
+        call.endUnsent(
+            new Outcome.Refused(exception.getCode(), exception.getFailure().getMessage()));
+      }
+    }
     return call.hasEndedUnsent();
+  }
+
+  private static boolean isTransient(Failure failure) {
+    return failure.getCode() == ErrorCode.SIGNER_FAILED || !Failures.isPermanent(failure);
   }
 
   private static <T> void completeResult(

@@ -22,6 +22,10 @@ public final class KestrelException extends RuntimeException {
             .build());
   }
 
+  Failure getFailure() {
+    return failure;
+  }
+
   /** Returns the same failure, with {@code line} after its message. */
   public KestrelException appendLine(String line) {
     return new KestrelException(

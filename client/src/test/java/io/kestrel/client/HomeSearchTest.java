@@ -182,10 +182,12 @@ class HomeSearchTest extends ScriptedTestBase {
     network.retireCluster(0, 1);
     network.recoverNetwork();
 
-    Outcome outcome =
-        await(openBank(createBuilder()).submit(createTransfer(1)), Duration.ofMinutes(1));
+    BankClient bank = openBank(createBuilder());
+    scheduler.advance(Duration.ofMinutes(1));
 
-    assertThat(outcome).isInstanceOf(Outcome.Refused.class);
+    TransferReceipt receipt = assertSaved(bank.submit(createTransfer(1)), Duration.ofSeconds(1));
+
+    assertThat(receipt.getCheckpoint().clusterId()).isZero();
     assertThat(events).doesNotContain("topology_verified", "home_moved");
   }
 

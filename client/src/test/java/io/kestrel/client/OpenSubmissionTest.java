@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.scripted.ScriptedReplica;
@@ -206,6 +207,66 @@ class OpenSubmissionTest extends ScriptedTestBase {
           Duration.ofMillis(300));
     }
     List.of(bank.submit(transfer), bank.resubmit(transfer)).forEach(this::assertUnknown);
+  }
+
+  @Test
+  void refusesNewSubmissionsThatShareOnlySomeKeysTogether() {
+    getHome().getVoters().forEach(ScriptedReplica::markBanksStartedMigrated);
+    BankClient bank = openActiveBank(openSharingConnection());
+    getHome().loseQuorum();
+    scheduler.advance(Duration.ofSeconds(10));
+    Transfer other = createTransfer(3);
+
+    for (CompletableFuture<Outcome> outcome :
+        List.of(
+            bank.submit(transfer.withAlternateId(createTransfer(1).id())),
+            bank.submit(transfer.withAlternateId(other.id())),
+            bank.submit(other))) {
+      assertRefused(outcome, ErrorCode.NO_QUORUM, Duration.ofMillis(300));
+    }
+  }
+
+  @Test
+  void refusesNoSubmissionThatIsLinkedByItsKeysToAResubmission() {
+    getHome().getVoters().forEach(ScriptedReplica::markBanksStartedMigrated);
+    BankClient bank = openActiveBank(openSharingConnection());
+    getHome().loseQuorum();
+    scheduler.advance(Duration.ofSeconds(10));
+    Transfer other = createTransfer(3);
+
+    CompletableFuture<Outcome> unlinked = bank.submit(transfer);
+    CompletableFuture<Outcome> linked = bank.submit(transfer.withAlternateId(other.id()));
+    CompletableFuture<Outcome> resubmission = bank.resubmit(other);
+    scheduler.advance(Duration.ofSeconds(10));
+
+    assertThat(List.of(unlinked, linked, resubmission)).noneMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void givesAnOutcomeAfterATransientFailureOfAReadOfItsCall() {
+    BankClient bank = openActiveBank();
+    assertSaved(bank.submit(transfer), Duration.ofSeconds(1));
+    Function<BankClient, CompletableFuture<Outcome>> failRead =
+        client ->
+            CompletableFuture.failedFuture(
+                new KestrelException(createFailure(ErrorCode.BEHIND).getFailure()));
+
+    assertUnknown(bank.submitAfterReads(List.of(transfer.id()), failRead));
+    assertRefused(
+        bank.submitAfterReads(List.of(createTransfer(3).id()), failRead),
+        ErrorCode.BEHIND,
+        Duration.ZERO);
+  }
+
+  @Test
+  void findsThePaymentOfAnotherClientInARegionWithoutAQuorum() {
+    BankClient bank = openActiveBank();
+    long position = network.recordTransfer(BANK_ID, transfer);
+    getHome().loseQuorum();
+    scheduler.advance(Duration.ofSeconds(10));
+
+    assertThat(assertSaved(bank.submit(transfer), Duration.ofSeconds(1)).getPosition())
+        .isEqualTo(position);
   }
 
   @Test

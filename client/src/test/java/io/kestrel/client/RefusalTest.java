@@ -35,7 +35,7 @@ class RefusalTest extends ScriptedTestBase {
     scheduler.advance(Duration.ofMillis(300));
 
     assertRefused(bank.submit(createTransfer(1)), ErrorCode.NO_QUORUM, Duration.ofMillis(600));
-    assertRefused(bank.submit(createTransfer(2)), ErrorCode.NO_QUORUM, Duration.ZERO);
+    assertRefused(bank.submit(createTransfer(2)), ErrorCode.NO_QUORUM, ROUND_TRIP);
     assertThat(countReceivedRequests()).isEqualTo(1);
 
     getHome().regainQuorum();
@@ -120,7 +120,7 @@ class RefusalTest extends ScriptedTestBase {
     getHome().loseQuorum();
     scheduler.advance(Duration.ofSeconds(1));
 
-    assertRefused(bank.submit(createTransfer(1)), ErrorCode.NO_QUORUM, Duration.ZERO);
+    assertRefused(bank.submit(createTransfer(1)), ErrorCode.NO_QUORUM, ROUND_TRIP);
   }
 
   @Test

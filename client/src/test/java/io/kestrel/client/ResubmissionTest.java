@@ -29,7 +29,7 @@ class ResubmissionTest extends ScriptedTestBase {
 
     assertUnknown(bank.submit(transfer));
     assertUnknown(bank.submit(transfer));
-    assertRefused(bank.submit(createTransfer(3)), ErrorCode.NO_QUORUM, Duration.ZERO);
+    assertRefused(bank.submit(createTransfer(3)), ErrorCode.NO_QUORUM, ROUND_TRIP);
   }
 
   @Test

@@ -34,6 +34,9 @@ abstract class ScriptedTestBase implements Diagnostics {
   static final long PAYER = 100;
   static final long PAYEE = 200;
 
+  /** Of a link of the {@link ScriptedNetwork}. */
+  static final Duration ROUND_TRIP = Duration.ofNanos(400_000);
+
   final VirtualScheduler scheduler = new VirtualScheduler();
   final List<String> events = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(7);

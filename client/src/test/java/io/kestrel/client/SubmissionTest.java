@@ -191,9 +191,12 @@ class SubmissionTest extends ScriptedTestBase {
     }
   }
 
-  @Test
-  void sendsLargerRequestsOnlyWhileTheClusterHasABacklog() {
-    getHome().getVoters().forEach(ScriptedReplica::markBanksStartedMigrated);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendsLargerRequestsOnlyWhileTheClusterHasABacklog(boolean hasStartedMigrated) {
+    if (hasStartedMigrated) {
+      getHome().getVoters().forEach(ScriptedReplica::markBanksStartedMigrated);
+    }
     RegionConnection connection =
         openConnection(createBuilder().settings(ClientSettings.DEFAULT.withLinger(Duration.ZERO)));
     BankClient bank = openActiveBank(connection);
@@ -324,6 +327,27 @@ class SubmissionTest extends ScriptedTestBase {
     assertRefused(
         openBank(createBuilder()).submit(createTransfer(1)), ErrorCode.WRONG_REGION, ONE_COMMIT);
     assertThat(countReceivedRequests()).isZero();
+  }
+
+  @Test
+  void reportsAWrongRegionAsTemporaryWithoutACurrentHead() {
+    Failure refusal = Failures.create(ErrorCode.WRONG_REGION, "the home is region-1");
+    ServerFrame answer =
+        ServerFrame.newBuilder()
+            .setAcknowledgement(Acknowledgement.newBuilder().setWriteRefusal(refusal))
+            .build();
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      voter.overrideCalls(
+          call -> {
+            if (call.hasConfirmProgress()) {
+              return createFailure(ErrorCode.BEHIND);
+            }
+            return call.hasAuthenticate() ? answer : null;
+          });
+    }
+
+    assertRefused(
+        openBank(createBuilder()).submit(createTransfer(1)), ErrorCode.BEHIND, Duration.ofSeconds(5));
   }
 
   @Test

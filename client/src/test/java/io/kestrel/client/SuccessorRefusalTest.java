@@ -1,5 +1,7 @@
 package io.kestrel.client;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import io.kestrel.client.scripted.ScriptedNetwork;
 import io.kestrel.client.scripted.ScriptedReplica;
 import io.kestrel.protocol.api.ErrorCode;
@@ -54,13 +56,14 @@ class SuccessorRefusalTest extends ScriptedTestBase {
     assertUnknown(unaware.submit(transfer));
   }
 
-  @Test
-  void customStoreRemembersTheHomesAcrossARestart() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void customStoreRemembersTheHomesAcrossARestart(boolean hasOnlyMigratedBanks) {
     CustomStore store = new CustomStore();
-    createMigratedNetwork(4, 4);
+    startNetwork(hasOnlyMigratedBanks, 4, 4);
     saveAtUnverifiedSuccessor(builder -> builder.stateStore(store));
     // The same network on the other side of a partition, where the first home has returned.
-    createMigratedNetwork(4, 4);
+    startNetwork(hasOnlyMigratedBanks, 4, 4);
     network.recordTransfer(BANK_ID, createTransfer(1));
     network.recordTransfer(BANK_ID, createTransfer(1));
     getHome().advanceChainTime(Duration.ofMinutes(10));
@@ -82,21 +85,25 @@ class SuccessorRefusalTest extends ScriptedTestBase {
     assertRefused(bank.submit(transfer), ErrorCode.EXPIRED, TIMEOUT);
   }
 
-  @Test
-  void doesNotRefuseAnIdThatWasSavedBeforeTheRetirementWasVerified(@TempDir Path directory) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotRefuseAnIdThatWasSavedBeforeTheRetirementWasVerified(
+      boolean hasOnlyMigratedBanks, @TempDir Path directory) {
     Path path = directory.resolve("client.state");
-    createMigratedNetwork(4, 4);
+    startNetwork(hasOnlyMigratedBanks, 4, 4);
     proveAbsenceWithFastClocks(path);
     saveAtUnverifiedSuccessor(path);
 
     assertUnknown(openBank(createBuilder().stateFile(path)).submit(transfer));
   }
 
-  @Test
-  void doesNotRefuseAnIdThatWasSavedInAnEpochBeforeItsAbsence(@TempDir Path directory)
-      throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void doesNotRefuseAnIdThatWasSavedInAnEpochBeforeItsAbsence(
+      boolean hasOnlyMigratedBanks, @TempDir Path directory) throws IOException {
     Path path = directory.resolve("client.state");
-    startNetworkInSecondEpoch();
+    startNetwork(hasOnlyMigratedBanks, 4, 4, 4);
+    network.retireCluster(2, 1);
     proveAbsenceWithFastClocks(path);
     Files.delete(path);
     saveAtUnverifiedSuccessor(path);
@@ -104,19 +111,10 @@ class SuccessorRefusalTest extends ScriptedTestBase {
     assertUnknown(openBank(createBuilder().stateFile(path)).submit(transfer));
   }
 
-  /** One voter can admit a bank only if its client knows that the bank has no history. */
-  private void createMigratedNetwork(int... voterCounts) {
+  private void startNetwork(boolean hasOnlyMigratedBanks, int... voterCounts) {
     network =
         new ScriptedNetwork(
-            scheduler,
-            /* hasOnlyMigratedBanks= */ true,
-            index -> "replica-" + index + ":7000",
-            voterCounts);
-  }
-
-  private void startNetworkInSecondEpoch() {
-    createMigratedNetwork(4, 4, 4);
-    network.retireCluster(2, 1);
+            scheduler, hasOnlyMigratedBanks, index -> "replica-" + index + ":7000", voterCounts);
   }
 
   private void proveAbsenceWithFastClocks(Path path) {

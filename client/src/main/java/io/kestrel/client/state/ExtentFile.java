@@ -83,6 +83,17 @@ final class ExtentFile {
     writeExtent(Extent.create(firstRecord, length), StandardOpenOption.WRITE);
   }
 
+  /** Durably adds an extent that no file has, so that every process treats the log as damaged. */
+  void recordLoss() throws IOException {
+    // The first extent is overwritten, possibly by another machine, so this one must follow it.
+    for (int count = 0; count < 2; count++) {
+      writeExtent(new Extent(IdLogReader.DAMAGE_KEY, 1, Long.MAX_VALUE), StandardOpenOption.APPEND);
+    }
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
+      channel.force(false);
+    }
+  }
+
   private void writeExtent(Extent extent, StandardOpenOption mode) throws IOException {
     ByteBuffer bytes =
         ByteBuffer.allocate(EXTENT_BYTES)

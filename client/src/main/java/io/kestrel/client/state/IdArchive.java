@@ -45,7 +45,7 @@ final class IdArchive {
   }
 
   /** Returns the file of each run. Together they hold every record added before the call. */
-  Map<IdRun, Path> mapRuns() throws IOException {
+  Map<IdRun, Path> openRuns() throws IOException {
     if (Files.notExists(directory)) {
       return Map.of();
     }
@@ -53,7 +53,7 @@ final class IdArchive {
       try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.run")) {
         Map<IdRun, Path> filesByRun = new HashMap<>();
         for (Path file : files) {
-          filesByRun.put(mapRun(file), file);
+          filesByRun.put(openRun(file), file);
         }
         return filesByRun;
       } catch (NoSuchFileException deletedByMerge) {
@@ -64,11 +64,11 @@ final class IdArchive {
     }
   }
 
-  private static IdRun mapRun(Path file) throws IOException {
+  private static IdRun openRun(Path file) throws IOException {
     Matcher name = COUNTED_NAME.matcher(String.valueOf(file.getFileName()));
     return name.matches()
-        ? IdRun.mapFile(file, Integer.parseInt(name.group(1)))
-        : IdRun.mapFileWithoutChecksums(file);
+        ? IdRun.openFile(file, Integer.parseInt(name.group(1)))
+        : IdRun.openFileWithoutChecksums(file);
   }
 
   private void mergeRuns() {
@@ -79,7 +79,7 @@ final class IdArchive {
         return;
       }
       while (true) {
-        Map<IdRun, Path> filesByRun = mapRuns();
+        Map<IdRun, Path> filesByRun = openRuns();
         List<IdRun> inputs = IdRun.selectMergeInputs(filesByRun.keySet());
         if (inputs.isEmpty()) {
           return;

@@ -1,5 +1,6 @@
 package io.kestrel.client.state;
 
+import java.util.HashMap;
 import static io.kestrel.client.state.IdLogReader.DAMAGE_KEY;
 import static io.kestrel.client.state.IdRun.RECORD_BYTES;
 
@@ -51,6 +52,8 @@ final class IdLog implements IdMap {
   /** Never acquired: it only finds the senders of other machines. */
   private final SenderLock senderLock;
 
+  private final OwnerFile ownerFile;
+
   /** Its monitor serializes the syncs. That of this object is never held during a write. */
   private final IdLogWriter writer;
 
@@ -59,8 +62,11 @@ final class IdLog implements IdMap {
   private CompletableFuture<Void> nextSync = new CompletableFuture<>();
   private IdTable syncingEntries = new IdTable();
 
-  /** Mapped after {@link #oldReader} had read the file of {@link #oldVersion}. */
+  /** Opened after {@link #oldReader} had read the file of {@link #oldVersion}. */
   private Collection<IdRun> archivedRuns = List.of();
+
+  /** The values of the keys that each refresh needs from {@link #archivedRuns}. */
+  private final Map<Long, Long> cachedArchiveValues = new HashMap<>();
 
   private @Nullable FileVersion oldVersion;
   private boolean areOlderFilesRead;
@@ -83,6 +89,7 @@ final class IdLog implements IdMap {
     this.lock = lock;
     this.senderLock = createSenderLock();
     this.extentFile = new ExtentFile(path);
+    this.ownerFile = new OwnerFile(path, extentFile, SenderLock.hashBootId());
     this.writer = new IdLogWriter(path, extentFile);
     this.oldPath = path.resolveSibling(path.getFileName() + ".old");
     this.currentReader = new IdLogReader(path);
@@ -172,8 +179,7 @@ final class IdLog implements IdMap {
       readOlderFiles();
     }
     batch.isDamaged =
-        findInTables(DAMAGE_KEY) > 0
-            || archivedRuns.stream().anyMatch(run -> run.startsWithKey(DAMAGE_KEY))
+        findValue(DAMAGE_KEY) > 0
             || (firstValue > 0 && findValue(firstKey) < firstValue)
             || !extents.stream().allMatch(this::hasExtent);
     batch.appendCount = appendCount.get();
@@ -183,7 +189,7 @@ final class IdLog implements IdMap {
   private boolean hasExtent(ExtentFile.Extent extent) {
     return currentReader.hasRead(extent)
         || oldReader.hasRead(extent)
-        || IdRun.findMaxValue(archivedRuns, extent.firstKey()) >= extent.firstValue();
+        || findCachedArchiveValue(extent.firstKey()) >= extent.firstValue();
   }
 
   @Override
@@ -241,7 +247,8 @@ final class IdLog implements IdMap {
   private void readOlderFiles() throws IOException {
     areOlderFilesRead = false;
     oldReader.readNewRecords();
-    archivedRuns = List.copyOf(archive.mapRuns().keySet());
+    archivedRuns = List.copyOf(archive.openRuns().keySet());
+    cachedArchiveValues.clear();
     areOlderFilesRead = true;
   }
 
@@ -266,7 +273,15 @@ final class IdLog implements IdMap {
   }
 
   private long findValue(long key) {
-    return Math.max(findInTables(key), IdRun.findMaxValue(archivedRuns, key));
+    return Math.max(findInTables(key), findCachedArchiveValue(key));
+  }
+
+  /** A read error may be transient, so it is not cached. */
+  private long findCachedArchiveValue(long key) {
+    long value =
+        cachedArchiveValues.computeIfAbsent(key, ignored -> IdRun.findMaxValue(archivedRuns, key));
+    cachedArchiveValues.remove(key, UNKNOWN_VALUE);
+    return value;
   }
 
   private long findInTables(long key) {
@@ -303,7 +318,7 @@ final class IdLog implements IdMap {
     try {
       byte[] records = IdLogFormat.addTrailers(entries.encodeRecords());
       senderLock.requireSingleMachine();
-      writer.appendRecords(records);
+      ownerFile.runAppend(() -> writer.appendRecords(records));
       rememberFirstRecord(ByteBuffer.wrap(records));
     } finally {
       synchronized (this) {

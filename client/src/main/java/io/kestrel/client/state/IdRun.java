@@ -3,59 +3,93 @@ package io.kestrel.client.state;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.file.PrivateFiles;
 import java.io.BufferedOutputStream;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Immutable records of an {@link IdMap}, sorted by key, on the heap or in a mapped file. A file
- * ends with one more record per page, which has the largest key and that page's checksum, unless
- * release 0.2.0 wrote it.
+ * Immutable records of an {@link IdMap}, sorted by key, on the heap or in a file. A file ends with
+ * one more record per page, which has the largest key and that page's checksum, unless release
+ * 0.2.0 wrote it. Thread-safe.
  */
 final class IdRun {
   static final int RECORD_BYTES = 2 * Long.BYTES;
   private static final int PAGE_RECORD_COUNT = 256;
   private static final int WRITE_BUFFER_BYTES = 1 << 16;
 
-  /** A search then bisects, so that skewed or damaged keys cannot make it linear. */
+  /** A search then bisects, so that skewed keys cannot make it linear. */
   private static final int INTERPOLATION_STEP_COUNT = 8;
 
-  /** 1 GiB, which one buffer can map. */
+  /** 1 GiB, which bounds the duration of a merge. */
   private static final int MAX_RECORD_COUNT = 1 << 26;
 
-  private final ByteBuffer records;
-  private final int recordCount;
-  private final boolean hasChecksums;
+  private interface ByteSource {
+    ByteBuffer readBytes(int offset, int length) throws IOException;
+  }
 
-  private IdRun(ByteBuffer records, int recordCount, boolean hasChecksums) {
-    this.records = records;
+  private enum Validation {
+    NONE,
+    VALUE_RANGE,
+    CHECKSUM
+  }
+
+  private final ByteSource source;
+  private final long byteCount;
+  private final int recordCount;
+  private final Validation validation;
+
+  private IdRun(ByteSource source, long byteCount, int recordCount, Validation validation) {
+    this.source = source;
+    this.byteCount = byteCount;
     this.recordCount = recordCount;
-    this.hasChecksums = hasChecksums;
+    this.validation = validation;
   }
 
   static IdRun createWithoutChecksums(ByteBuffer records) {
-    return new IdRun(records, records.limit() / RECORD_BYTES, /* hasChecksums= */ false);
+    return new IdRun(
+        records::slice, records.limit(), records.limit() / RECORD_BYTES, Validation.NONE);
   }
 
-  /** Maps the output of {@link #writeUnion}. The run stays readable after the file is deleted. */
-  static IdRun mapFile(Path file, int recordCount) throws IOException {
-    return new IdRun(mapBytes(file), recordCount, /* hasChecksums= */ true);
+  /** Opens the output of {@link #writeUnion}. The run stays readable after the file is deleted. */
+  static IdRun openFile(Path file, int recordCount) throws IOException {
+    return new IdRun(openSource(file), Files.size(file), recordCount, Validation.CHECKSUM);
   }
 
-  static IdRun mapFileWithoutChecksums(Path file) throws IOException {
-    return createWithoutChecksums(mapBytes(file));
+  static IdRun openFileWithoutChecksums(Path file) throws IOException {
+    long byteCount = Files.size(file);
+    return new IdRun(
+        openSource(file), byteCount, (int) (byteCount / RECORD_BYTES), Validation.VALUE_RANGE);
   }
 
-  private static ByteBuffer mapBytes(Path file) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size());
+  /**
+   * A bad sector in a mapped file would raise SIGBUS, and an interrupt of an application's thread
+   * would close a channel. The file's cleaner closes it once the run is unreachable.
+   */
+  private static ByteSource openSource(Path path) throws IOException {
+    RandomAccessFile file;
+    try {
+      file = new RandomAccessFile(path.toFile(), "r");
+    } catch (FileNotFoundException exception) {
+      throw Files.notExists(path) ? new NoSuchFileException(path.toString()) : exception;
     }
+    return (offset, length) -> {
+      byte[] bytes = new byte[length];
+      synchronized (file) {
+        file.seek(offset);
+        file.readFully(bytes);
+      }
+      return ByteBuffer.wrap(bytes);
+    };
   }
 
   /**
@@ -88,28 +122,30 @@ final class IdRun {
     ByteBuffer page = ByteBuffer.allocate(PAGE_RECORD_COUNT * RECORD_BYTES);
     ByteWriter checksums = new ByteWriter();
     int keyCount = 0;
-    int[] indexes = new int[inputs.size()];
-    long remainingCount = inputs.stream().mapToLong(IdRun::getRecordCount).sum();
+    List<Cursor> cursors = new ArrayList<>();
+    for (IdRun input : inputs) {
+      cursors.add(input.new Cursor());
+    }
     try (OutputStream output =
         new BufferedOutputStream(PrivateFiles.createOrTruncate(file), WRITE_BUFFER_BYTES)) {
-      while (remainingCount > 0) {
+      while (!cursors.isEmpty()) {
         long key = Long.MAX_VALUE;
-        for (int input = 0; input < indexes.length; input++) {
-          if (indexes[input] < inputs.get(input).getRecordCount()) {
-            key = Math.min(key, inputs.get(input).getKeyAt(indexes[input]));
-          }
+        for (Cursor cursor : cursors) {
+          key = Math.min(key, cursor.getKey());
         }
         long value = 0;
-        for (int input = 0; input < indexes.length; input++) {
-          IdRun run = inputs.get(input);
-          if (indexes[input] < run.getRecordCount() && run.getKeyAt(indexes[input]) == key) {
-            value = Math.max(value, run.getValueAt(indexes[input]++));
-            remainingCount--;
+        for (int index = cursors.size() - 1; index >= 0; index--) {
+          Cursor cursor = cursors.get(index);
+          if (cursor.getKey() == key) {
+            value = Math.max(value, cursor.getValue());
+            if (!cursor.tryAdvance()) {
+              cursors.remove(index);
+            }
           }
         }
         page.putLong(key).putLong(value);
         keyCount++;
-        if (!page.hasRemaining() || remainingCount == 0) {
+        if (!page.hasRemaining() || cursors.isEmpty()) {
           output.write(page.array(), 0, page.position());
           checksums
               .writeLong(Long.MAX_VALUE)
@@ -122,76 +158,100 @@ final class IdRun {
     return keyCount;
   }
 
-  /** Returns the largest value of {@code key} in {@code runs}, or 0 if none has it. */
+  /**
+   * Returns the largest value of {@code key} in {@code runs}, 0 if none has it, or {@link
+   * IdMap#UNKNOWN_VALUE} if a page that decides it is damaged or unreadable.
+   */
   static long findMaxValue(Collection<IdRun> runs, long key) {
     long value = 0;
-    for (IdRun run : runs) {
-      value = Math.max(value, run.findValue(key));
+    try {
+      for (IdRun run : runs) {
+        value = Math.max(value, run.findValue(key));
+      }
+    } catch (IOException damaged) {
+      return IdMap.UNKNOWN_VALUE;
     }
     return value;
   }
 
-  boolean startsWithKey(long key) {
-    return hasValidSize() && getKeyAt(0) == key;
-  }
-
-  private long findValue(long key) {
-    if (!hasValidSize()) {
-      return IdMap.UNKNOWN_VALUE;
-    }
-    int low = findLowerBound(key);
-    // If these two neighbours are intact, no other record can have the key.
-    int firstPage = Math.max(low - 1, 0) / PAGE_RECORD_COUNT;
-    int lastPage = Math.min(low, recordCount - 1) / PAGE_RECORD_COUNT;
-    if (!isPageIntact(firstPage) || (lastPage != firstPage && !isPageIntact(lastPage))) {
-      return IdMap.UNKNOWN_VALUE;
-    }
-    return low < getRecordCount() && getKeyAt(low) == key ? getValueAt(low) : 0;
-  }
-
-  /** Returns the index of the first key that is not below {@code key}. Keys are uniform hashes. */
-  private int findLowerBound(long key) {
+  /** Interpolates between pages, since keys are uniform hashes. */
+  private long findValue(long key) throws IOException {
+    requireValidSize();
     int low = 0;
-    int high = recordCount;
+    int high = getPageCount();
     double lowKey = (double) Long.MIN_VALUE;
     double highKey = (double) Long.MAX_VALUE;
     for (int step = 0; low < high; step++) {
       double share =
           step < INTERPOLATION_STEP_COUNT ? ((double) key - lowKey) / (highKey - lowKey) : 0.5;
       int middle = low + Math.max(0, Math.min((int) (share * (high - low)), high - low - 1));
-      long middleKey = getKeyAt(middle);
-      if (middleKey < key) {
-        low = middle + 1;
-        lowKey = (double) middleKey;
-      } else {
+      ByteBuffer page = readPage(middle);
+      long firstKey = page.getLong(0);
+      long lastKey = page.getLong(page.limit() - RECORD_BYTES);
+      if (key < firstKey) {
         high = middle;
-        highKey = (double) middleKey;
+        highKey = (double) firstKey;
+      } else if (key > lastKey) {
+        low = middle + 1;
+        lowKey = (double) lastKey;
+      } else {
+        return findValueInPage(page, key);
       }
     }
-    return low;
+    return 0;
+  }
+
+  private static long findValueInPage(ByteBuffer page, long key) {
+    for (int offset = 0; offset < page.limit(); offset += RECORD_BYTES) {
+      if (page.getLong(offset) == key) {
+        return page.getLong(offset + Long.BYTES);
+      }
+    }
+    return 0;
   }
 
   private boolean isIntact() {
-    return hasValidSize() && IntStream.range(0, getPageCount()).allMatch(this::isPageIntact);
-  }
-
-  private boolean hasValidSize() {
-    long checksumCount = hasChecksums ? getPageCount() : 0;
-    return recordCount > 0 && records.limit() == (recordCount + checksumCount) * RECORD_BYTES;
-  }
-
-  private boolean isPageIntact(int pageIndex) {
-    int start = pageIndex * PAGE_RECORD_COUNT;
-    int end = Math.min(start + PAGE_RECORD_COUNT, recordCount);
-    if (hasChecksums) {
-      return getValueAt(recordCount + pageIndex)
-          == IdLogFormat.computeChecksum(
-              records, start * RECORD_BYTES, (end - start) * RECORD_BYTES);
+    try {
+      requireValidSize();
+      for (int pageIndex = 0; pageIndex < getPageCount(); pageIndex++) {
+        readPage(pageIndex);
+      }
+      return true;
+    } catch (IOException damaged) {
+      return false;
     }
-    // No disk can have damaged a run on the heap.
-    return !records.isDirect()
-        || IntStream.range(start, end)
-            .allMatch(index -> IdLogFormat.isValidValue(getValueAt(index)));
+  }
+
+  private void requireValidSize() throws IOException {
+    long checksumCount = validation == Validation.CHECKSUM ? getPageCount() : 0;
+    if (recordCount == 0 || byteCount != (recordCount + checksumCount) * RECORD_BYTES) {
+      throw new IOException(
+          "a run has byteCount=%s for recordCount=%s".formatted(byteCount, recordCount));
+    }
+  }
+
+  /** Returns the records of a page, or throws if they are damaged or unreadable. */
+  private ByteBuffer readPage(int pageIndex) throws IOException {
+    int start = pageIndex * PAGE_RECORD_COUNT;
+    int count = Math.min(PAGE_RECORD_COUNT, recordCount - start);
+    ByteBuffer page = source.readBytes(start * RECORD_BYTES, count * RECORD_BYTES);
+    boolean isIntact =
+        switch (validation) {
+          case NONE -> true;
+          case VALUE_RANGE ->
+              IntStream.range(0, count)
+                  .mapToLong(index -> page.getLong(index * RECORD_BYTES + Long.BYTES))
+                  .allMatch(IdLogFormat::isValidValue);
+          case CHECKSUM ->
+              source
+                      .readBytes((recordCount + pageIndex) * RECORD_BYTES, RECORD_BYTES)
+                      .getLong(Long.BYTES)
+                  == IdLogFormat.computeChecksum(page, 0, page.limit());
+        };
+    if (!isIntact) {
+      throw new IOException("a run is damaged at pageIndex=" + pageIndex);
+    }
+    return page;
   }
 
   private int getPageCount() {
@@ -202,11 +262,32 @@ final class IdRun {
     return recordCount;
   }
 
-  private long getKeyAt(int index) {
-    return records.getLong(index * RECORD_BYTES);
-  }
+  /** Reads the records in order. */
+  private final class Cursor {
+    private int recordIndex;
+    private ByteBuffer page;
 
-  private long getValueAt(int index) {
-    return records.getLong(index * RECORD_BYTES + Long.BYTES);
+    Cursor() throws IOException {
+      page = readPage(0);
+    }
+
+    long getKey() {
+      return page.getLong(recordIndex % PAGE_RECORD_COUNT * RECORD_BYTES);
+    }
+
+    long getValue() {
+      return page.getLong(recordIndex % PAGE_RECORD_COUNT * RECORD_BYTES + Long.BYTES);
+    }
+
+    /** Returns false after the last record. */
+    boolean tryAdvance() throws IOException {
+      if (++recordIndex == recordCount) {
+        return false;
+      }
+      if (recordIndex % PAGE_RECORD_COUNT == 0) {
+        page = readPage(recordIndex / PAGE_RECORD_COUNT);
+      }
+      return true;
+    }
   }
 }

@@ -1,5 +1,7 @@
 package io.kestrel.client.state;
 
+import java.net.UnknownHostException;
+import java.net.InetAddress;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -61,12 +63,21 @@ public final class SenderLock {
     this.directory = requireNonNull(path.getParent());
   }
 
-  /** Returns 0 on a system other than Linux, whose machines are therefore not distinguished. */
+  /** On a system other than Linux, the host name identifies the machine. */
   static int hashBootId() {
     try {
       return Files.readString(BOOT_ID_FILE).hashCode();
     } catch (IOException absent) {
-      return 0;
+      return hashHostName();
+    }
+  }
+
+  private static int hashHostName() {
+    try {
+      return InetAddress.getLocalHost().getHostName().hashCode();
+    } catch (UnknownHostException unresolved) {
+      // The message starts with the host name.
+      return String.valueOf(unresolved.getMessage()).split(":", -1)[0].hashCode();
     }
   }
 

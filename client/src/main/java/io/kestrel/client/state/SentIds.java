@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>Retired: the earliest network epoch in which a cluster is known to be retired. A process
  *       may send to a successor before it has verified the retirement, so an epoch's absences count
  *       only if all but one of the bank's homes were retired by then.
+ *   <li>Generation: the latest home generation of a moved bank. Homes and absences are also
+ *       recorded per generation, and those of the latest one count by the same rule, since its home
+ *       has every entry of the earlier ones.
  *   <li>Waiting: a counter, which is odd while a submission of an ID waits unsent, and even once a
  *       refusal has cancelled those submissions.
  *   <li>Refused: the sequence number of an ID's latest refusal. One more key has the highest of
@@ -46,6 +49,7 @@ public final class SentIds {
   private static final int MAX_HOME_TAG = -3;
   private static final int HOME_TAG = -4;
   private static final int RETIRED_TAG = -5;
+  private static final int GENERATION_TAG = -6;
 
   // The keys of bank IDs that cannot exist.
   private static final long UNSAVED_SIZE_KEY = computeKey(-1, new UUID(0, 0));
@@ -64,7 +68,7 @@ public final class SentIds {
 
   private final Map<Home, CompletableFuture<Void>> homeWrites = new HashMap<>();
 
-  private record Home(int bankId, int clusterId) {}
+  private record Home(int bankId, int clusterId, int generation) {}
 
   SentIds(IdMap sentIds) {
     this(sentIds, SentIdFilter.EMPTY, 0, 0);
@@ -151,26 +155,52 @@ public final class SentIds {
   /**
    * Records a proof by the home of {@code networkEpoch} that no request with an expiry before
    * {@code beforeMillis} can record the ID.
+   *
+   * @param homeGeneration a generation that the signers are known to have reached, or 0
    */
   public CompletableFuture<Void> recordAbsent(
-      int bankId, UUID id, long beforeMillis, int networkEpoch) {
+      int bankId, UUID id, long beforeMillis, int networkEpoch, int homeGeneration) {
+    long key = computeKey(bankId, id);
+    long[] keys =
+        IntStream.of(0, homeGeneration)
+            .mapToLong(generation -> computeAbsenceKey(key, networkEpoch, generation))
+            .toArray();
     return CompletableFuture.allOf(
-        recordNetworkEpoch(networkEpoch),
-        putValue(deriveKey(scopeKey(computeKey(bankId, id)), networkEpoch), beforeMillis));
+        recordNetworkEpoch(networkEpoch), sentIds.putAll(keys, beforeMillis));
+  }
+
+  private long computeAbsenceKey(long key, long networkEpoch, long generation) {
+    return scopeToGeneration(deriveKey(scopeKey(key), networkEpoch), generation);
+  }
+
+  /** The keys of generation 0 cover all generations. */
+  private static long scopeToGeneration(long key, long generation) {
+    return generation == 0 ? key : deriveKey(deriveKey(key, GENERATION_TAG), generation);
   }
 
   /**
    * Must complete before a request leaves for {@code clusterId}, and precede its proofs of absence.
    */
-  public synchronized CompletableFuture<Void> recordHome(int bankId, int clusterId) {
+  public synchronized CompletableFuture<Void> recordHome(
+      int bankId, int clusterId, int homeGeneration) {
     return homeWrites.compute(
-        new Home(bankId, clusterId),
+        new Home(bankId, clusterId, homeGeneration),
         (home, write) ->
-            write != null && !write.isCompletedExceptionally()
-                ? write
-                : CompletableFuture.allOf(
-                    putValue(computeHomeKey(bankId, clusterId), 1),
-                    putValue(computeClusterKey(bankId, 0, MAX_HOME_TAG), clusterId + 1L)));
+            write != null && !write.isCompletedExceptionally() ? write : writeHome(home));
+  }
+
+  private CompletableFuture<Void> writeHome(Home home) {
+    long homeKey = computeHomeKey(home.bankId(), home.clusterId());
+    CompletableFuture<Void> write =
+        CompletableFuture.allOf(
+            putValue(homeKey, 1),
+            putValue(computeClusterKey(home.bankId(), 0, MAX_HOME_TAG), home.clusterId() + 1L));
+    return home.generation() == 0
+        ? write
+        : CompletableFuture.allOf(
+            write,
+            putValue(scopeToGeneration(homeKey, home.generation()), 1),
+            putValue(computeClusterKey(home.bankId(), 0, GENERATION_TAG), home.generation()));
   }
 
   /** Records that {@code clusterId} is retired in {@code networkEpoch} and all later ones. */
@@ -178,12 +208,12 @@ public final class SentIds {
     return putValue(computeClusterKey(0, clusterId, RETIRED_TAG), Integer.MAX_VALUE - networkEpoch);
   }
 
-  private boolean hasSeveralHomes(int bankId, long networkEpoch) throws IOException {
+  private boolean hasSeveralHomes(int bankId, long networkEpoch, long generation) throws IOException {
     long clusterCount =
         Math.max(earlierClusterCount, getValue(computeClusterKey(bankId, 0, MAX_HOME_TAG)));
     int homeCount = 0;
     for (int clusterId = 0; clusterId < clusterCount; clusterId++) {
-      long homeKey = computeHomeKey(bankId, clusterId);
+      long homeKey = scopeToGeneration(computeHomeKey(bankId, clusterId), generation);
       if ((getValue(homeKey) > 0 || earlierIds.findExpiryMillis(homeKey) > 0)
           && findRetirementEpoch(clusterId) > networkEpoch) {
         homeCount++;
@@ -222,10 +252,14 @@ public final class SentIds {
       return 0;
     }
     long networkEpoch = getValue(scopeKey(NETWORK_EPOCH_KEY));
-    return expiryMillis >= getValue(deriveKey(scopeKey(key), networkEpoch))
-            || hasSeveralHomes(bankId, networkEpoch)
-        ? expiryMillis
-        : 0;
+    long latestGeneration = getValue(computeClusterKey(bankId, 0, GENERATION_TAG));
+    for (long generation : new long[] {0, latestGeneration}) {
+      if (expiryMillis < getValue(computeAbsenceKey(key, networkEpoch, generation))
+          && !hasSeveralHomes(bankId, networkEpoch, generation)) {
+        return 0;
+      }
+    }
+    return expiryMillis;
   }
 
   /** The odd counters of waiting IDs, and the write that shows them to other processes. */
@@ -309,7 +343,8 @@ public final class SentIds {
     long value = sentIds.getValues(new long[] {key})[0];
     if (value == IdMap.UNKNOWN_VALUE) {
       throw new IOException(
-          "the .sent files beside the state file are damaged, shortened or missing; stop their"
+          "the .sent files beside the state file are damaged, shortened or missing, or two machines have"
+              + " written them concurrently; stop their"
               + " processes, remove those files and the .extent file, and use resubmit for earlier"
               + " IDs");
     }

@@ -11,7 +11,7 @@ import java.util.concurrent.Executor;
 
 /**
  * An {@link IdMap} that ends with its process. The latest generation is on the heap, and older ones
- * are in mapped temporary files that are already unlinked.
+ * are in open temporary files that are already unlinked.
  */
 final class TemporaryIdMap implements IdMap {
   private final Path directory;
@@ -83,7 +83,7 @@ final class TemporaryIdMap implements IdMap {
   private IdRun mergeRuns(List<IdRun> inputs) throws IOException {
     Path file = Files.createTempFile(directory, "kestrel-ids", ".run");
     try {
-      return IdRun.mapFile(file, IdRun.writeUnion(inputs, file));
+      return IdRun.openFile(file, IdRun.writeUnion(inputs, file));
     } finally {
       Files.delete(file);
     }

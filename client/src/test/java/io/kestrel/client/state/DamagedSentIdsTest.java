@@ -1,5 +1,7 @@
 package io.kestrel.client.state;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.nio.channels.FileChannel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -115,6 +117,60 @@ class DamagedSentIdsTest {
     if (damage != Damage.TRUNCATION) {
       assertThat(countRefusable(openIds(), NEW_IDS)).isGreaterThan(990);
     }
+  }
+
+  /** A read beyond the end of an open file fails like one of a bad sector. */
+  @Test
+  void treatsAnUnreadablePageOfAnOpenRunAsDamage() throws IOException {
+    recordGenerations(1, 2);
+    SentIds ids = openIds();
+    assertThat(countRefusable(ids, NEW_IDS)).isEqualTo(NEW_IDS.size());
+
+    try (FileChannel run = FileChannel.open(listRuns().get(0), StandardOpenOption.WRITE)) {
+      run.truncate(8192);
+    }
+
+    assertThat(countRefusable(ids, SENT_IDS)).isZero();
+  }
+
+  @Test
+  void detectsThatAnotherMachineOverwroteAnAppend() throws IOException {
+    SentIds ids = recordIds(createIds(2, 1));
+    byte[] prefix = Files.readAllBytes(getLogPath());
+    byte[] records = IdLogFormat.addTrailers(encodeWithoutChecksums(createIds(3, SENT_IDS.size())));
+
+    assertThatThrownBy(
+            () ->
+                openOwnerFileOfOtherMachine()
+                    .runAppend(
+                        () -> {
+                          recordIds(SENT_IDS);
+                          // NFS writes at the offset that the other machine read at its start.
+                          Files.write(getLogPath(), prefix);
+                          Files.write(getLogPath(), records, StandardOpenOption.APPEND);
+                        }))
+        .hasMessageContaining("another machine");
+
+    recordIds(createIds(4, 1));
+    assertThat(countRefusable(ids, SENT_IDS)).isZero();
+    assertThat(countRefusable(openIds(), SENT_IDS)).isZero();
+  }
+
+  @Test
+  void refusesNewIdsAfterMachinesHaveAppendedInTurn() throws IOException {
+    recordIds(createIds(2, 1));
+    byte[] records = IdLogFormat.addTrailers(encodeWithoutChecksums(SENT_IDS));
+    openOwnerFileOfOtherMachine()
+        .runAppend(() -> Files.write(getLogPath(), records, StandardOpenOption.APPEND));
+
+    SentIds ids = recordIds(createIds(3, 1));
+
+    assertThat(countRefusable(ids, SENT_IDS)).isZero();
+    assertThat(countRefusable(ids, NEW_IDS)).isEqualTo(NEW_IDS.size());
+  }
+
+  private OwnerFile openOwnerFileOfOtherMachine() {
+    return new OwnerFile(getLogPath(), new ExtentFile(getLogPath()), SenderLock.hashBootId() + 1);
   }
 
   @Test

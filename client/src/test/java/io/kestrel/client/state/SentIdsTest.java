@@ -33,11 +33,11 @@ class SentIdsTest {
     ids.recordSent(BANK_ID, List.of(ID), 2_000);
     ids.recordSent(BANK_ID, List.of(ID), 1_000);
 
-    ids.recordAbsent(BANK_ID, ID, 2_000, 0);
+    ids.recordAbsent(BANK_ID, ID, 2_000, 0, 0);
     assertThat(ids.findOpenExpiryMillis(BANK_ID, ID)).isEqualTo(2_000);
     assertThat(ids.findOpenExpiryMillis(BANK_ID + 1, ID)).isZero();
 
-    ids.recordAbsent(BANK_ID, ID, 2_001, 0);
+    ids.recordAbsent(BANK_ID, ID, 2_001, 0, 0);
     assertThat(ids.findOpenExpiryMillis(BANK_ID, ID)).isZero();
   }
 
@@ -92,7 +92,7 @@ class SentIdsTest {
 
     SentIds restarted = new StateFile(directory.resolve("state")).getSentIds();
     assertThat(restarted.findOpenExpiryMillis(BANK_ID, new UUID(1, 0))).isEqualTo(1);
-    assertThat(new IdArchive(directory.resolve("state.sent.archive"), Runnable::run).mapRuns())
+    assertThat(new IdArchive(directory.resolve("state.sent.archive"), Runnable::run).openRuns())
         .hasSizeBetween(1, 2);
   }
 
@@ -117,7 +117,7 @@ class SentIdsTest {
           LongStream.range(0, idCount).mapToObj(low -> new UUID(high, low)).toList(),
           generation);
       if (generation == 2) {
-        writer.recordAbsent(BANK_ID, ID, 2, 0);
+        writer.recordAbsent(BANK_ID, ID, 2, 0, 0);
       }
       writer.sync();
       for (long earlier = 1; earlier <= generation; earlier++) {
@@ -255,6 +255,26 @@ class SentIdsTest {
 
     assertThat(lock.mayHaveOtherHolders()).isFalse();
     lock.close();
+  }
+
+  @Test
+  void acceptsOnlyTheAbsenceOfTheLatestHomeGeneration() throws IOException {
+    SentIds ids = SentIds.createInMemory();
+    ids.recordHome(BANK_ID, 0, 0);
+    ids.recordHome(BANK_ID, 1, 1);
+    ids.recordSent(BANK_ID, List.of(ID), 7);
+
+    ids.recordAbsent(BANK_ID, ID, 100, 0, 0);
+    assertThat(ids.findOpenExpiryMillis(BANK_ID, ID)).isEqualTo(7);
+    ids.recordAbsent(BANK_ID, ID, 100, 0, 1);
+    assertThat(ids.findOpenExpiryMillis(BANK_ID, ID)).isZero();
+    ids.recordHome(BANK_ID, 0, 2);
+    assertThat(ids.findOpenExpiryMillis(BANK_ID, ID)).isEqualTo(7);
+    ids.recordAbsent(BANK_ID, ID, 100, 0, 2);
+    assertThat(ids.findOpenExpiryMillis(BANK_ID, ID)).isZero();
+    // A process has sent to a successor, and has not verified the retirement.
+    ids.recordHome(BANK_ID, 2, 2);
+    assertThat(ids.findOpenExpiryMillis(BANK_ID, ID)).isEqualTo(7);
   }
 
   @Test

@@ -123,6 +123,55 @@ class BankMoveTest {
   }
 
   @Test
+  void refusesANewClientTemporarilyBeforeTheNewHomeNoticesItsPartition() {
+    isolateReplicas(2);
+    moveBank(2);
+
+    assertTemporaryRefusal(openBank(2).submit(banks.createTransfer(BANK)));
+  }
+
+  @Test
+  void refusesAnExpiredRequestOfABankThatHasUsedTwoHomes() {
+    BankClient bank = openBank(FIRST_HOME);
+    assertSavedAt(FIRST_HOME, banks.submitThrough(bank, banks.createTransfer(BANK)));
+    moveBank(2);
+    simulation.runFor(MAX_PAUSE);
+    assertSavedAt(2, banks.submitThrough(bank, banks.createTransfer(BANK)));
+    Set<Host> replicaHosts = listReplicaHosts();
+    Cancellable partition =
+        simulation
+            .getLinks()
+            .cutLinks((from, to) -> replicaHosts.contains(from) != replicaHosts.contains(to));
+    CompletableFuture<Outcome> outcome = banks.submitThrough(bank, banks.createTransfer(BANK));
+    simulation.runFor(Duration.ofSeconds(15));
+
+    partition.cancel();
+
+    assertThat(simulation.await("the outcome", outcome, TIMEOUT))
+        .isInstanceOfSatisfying(
+            Outcome.Refused.class,
+            refused -> assertThat(refused.code()).isEqualTo(ErrorCode.EXPIRED));
+    simulation.finish(TIMEOUT);
+  }
+
+  @Test
+  void readsOfAMovedBankStayCurrentWhileItsFormerHomeIsCutOff() {
+    BankClient bank = openBank(FIRST_HOME);
+    moveBank(2);
+    simulation.runFor(MAX_PAUSE);
+    assertSavedAt(2, banks.submitThrough(bank, banks.createTransfer(BANK)));
+    isolateReplicas(FIRST_HOME);
+    simulation.runFor(Duration.ofSeconds(10));
+    long position =
+        awaitReceipt(banks.submitThrough(openBank(2), banks.createTransfer(BANK)), TIMEOUT)
+            .getPosition();
+
+    var entries = simulation.await("the entry", bank.getEntry(position), MAX_PAUSE);
+
+    assertThat(entries.freshness().isStale()).isFalse();
+  }
+
+  @Test
   void followsAMoveDuringWhichTheSignerFailed() {
     FailingSigner signer = new FailingSigner(simulation, BANK);
     BankClient bank = simulation.openConnection("client", FIRST_HOME).openBank(BANK, 0, signer);
@@ -197,12 +246,7 @@ class BankMoveTest {
   /** Cuts the links between {@code clusterId} and all other replicas. Clients still reach it. */
   private Cancellable isolateReplicas(int clusterId) {
     String region = simulation.getRegions().get(clusterId);
-    Set<Host> replicaHosts =
-        IntStream.range(0, simulation.getRegions().size())
-            .mapToObj(simulation::getReplicas)
-            .flatMap(List::stream)
-            .map(SimulatedReplica::getHost)
-            .collect(Collectors.toSet());
+    Set<Host> replicaHosts = listReplicaHosts();
     Cancellable partition =
         simulation
             .getLinks()
@@ -213,6 +257,14 @@ class BankMoveTest {
                         && from.region().equals(region) != to.region().equals(region));
     simulation.runFor(Duration.ofSeconds(1));
     return partition;
+  }
+
+  private Set<Host> listReplicaHosts() {
+    return IntStream.range(0, simulation.getRegions().size())
+        .mapToObj(simulation::getReplicas)
+        .flatMap(List::stream)
+        .map(SimulatedReplica::getHost)
+        .collect(Collectors.toSet());
   }
 
   private void assertTemporaryRefusal(CompletableFuture<Outcome> submission) {

@@ -58,8 +58,15 @@ final class BankHomeCheck {
     return read.apply(regionCheck)
         .thenCompose(
             head -> {
-              if (bankId.isEmpty() || head.freshness().isStale()) {
+              if (bankId.isEmpty()) {
                 return CompletableFuture.completedFuture(head);
+              }
+              if (head.freshness().isStale()) {
+                ClusterSession home = router.findSettledBankSession(bankId.getAsInt());
+                // A moved bank's home can confirm its reads without the connection's region.
+                return home == null || home.equals(router.findHomeSession()) || !home.isWritable()
+                    ? CompletableFuture.completedFuture(head)
+                    : read.apply(getRemoteCheck(home.getClusterId()));
               }
               return callContext
                   .retryUntilPresent(scheduler, () -> findHome(callContext, bankId.getAsInt()))

@@ -1,5 +1,6 @@
 package io.kestrel.client.internal.session;
 
+import static java.util.Objects.requireNonNull;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import java.util.EnumSet;
@@ -24,9 +25,10 @@ public final class Failures {
     return Failure.newBuilder().setCode(code).setMessage(message).build();
   }
 
-  /** Returns the failure of a future of {@link FailoverCall} or {@link VoterPoll}. */
+  /** Returns the failure of a future of {@link FailoverCall} or {@link VoterPoll}, or of a dependent stage. */
   public static Failure fromThrowable(Throwable throwable) {
-    return ((CallFailedException) throwable).getFailure();
+    Throwable cause = throwable instanceof CompletionException ? throwable.getCause() : throwable;
+    return ((CallFailedException) requireNonNull(cause)).getFailure();
   }
 
   /** Returns whether a correct replica that reports {@code failure} would report it again. */

@@ -157,12 +157,15 @@ public final class Router {
         : findRemoteSession(cluster.getClusterId());
   }
 
+  /** Does the same, but returns null while a move is unverified. */
+  public @Nullable ClusterSession findLocatedBankSession(int bankId) {
+    return bankHomes.isLocating(bankId) ? null : findBankSession(bankId);
+  }
+
   /** Does the same, but returns null while a move or a change of the clusters is unverified. */
   public @Nullable ClusterSession findSettledBankSession(int bankId) {
-    ClusterSession session = findBankSession(bankId);
-    return session == null || topologyFollower.isBehind(session) || bankHomes.isLocating(bankId)
-        ? null
-        : session;
+    ClusterSession session = findLocatedBankSession(bankId);
+    return session == null || topologyFollower.isBehind(session) ? null : session;
   }
 
   public int getHomeGeneration(int bankId) {

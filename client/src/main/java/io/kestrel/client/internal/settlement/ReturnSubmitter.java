@@ -1,5 +1,7 @@
 package io.kestrel.client.internal.settlement;
 
+import java.util.Optional;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.BankClient;
@@ -47,7 +49,12 @@ public final class ReturnSubmitter {
           status.lastReturn().map(TransferReceipt::getEntry).orElse(null));
     }
 
-    Outcome compareRecorded(TransferReceipt receipt) {
+    /** Returns the return's outcome, given that of a look-up of its ID. */
+    Outcome compareOutcome(Outcome recorded) {
+      return recorded instanceof Outcome.Saved saved ? compareRecorded(saved.receipt()) : recorded;
+    }
+
+    private Outcome compareRecorded(TransferReceipt receipt) {
       Transfer recorded = receipt.getTransfer();
       boolean isSame =
           recorded.action() instanceof Action.Return action
@@ -113,12 +120,12 @@ public final class ReturnSubmitter {
       Order order,
       ReturnStatus status,
       Function<Outcome, CompletableFuture<Outcome>> reportRecorded) {
-    return bank.findTransfer(order.id())
+    return bank.findOutcomes(List.of(order.id()))
+        .thenApply(outcomes -> Optional.ofNullable(outcomes.value().get(order.id())))
         .thenCompose(
             recorded ->
                 recorded
-                    .value()
-                    .map(receipt -> reportRecorded.apply(order.compareRecorded(receipt)))
+                    .map(outcome -> reportRecorded.apply(order.compareOutcome(outcome)))
                     .orElseGet(() -> bank.submit(order.createTransfer(status))));
   }
 

@@ -34,9 +34,10 @@ public final class AbsenceBasis {
    * @param headRequestNanos when the latest current head was requested, or null if there is none
    * @param includesMigration whether that head includes the bank's migration, after which no
    *     earlier release records a key
+   * @param homeGeneration the bank's home generation when that head was requested
    */
-  record Coverage(@Nullable Long headRequestNanos, boolean includesMigration) {
-    static final Coverage NONE = new Coverage(null, false);
+  record Coverage(@Nullable Long headRequestNanos, boolean includesMigration, int homeGeneration) {
+    static final Coverage NONE = new Coverage(null, false, 0);
 
     /** Returns whether it includes every entry that was recorded before {@code submission}. */
     boolean isCurrentFor(Submission submission) {
@@ -52,6 +53,13 @@ public final class AbsenceBasis {
       return includesMigration || isCurrentFor(submission);
     }
   }
+
+  /**
+   * The home that signs an absence.
+   *
+   * @param homeGeneration the bank's generation if the signers must have reached it, or else 0
+   */
+  record Scope(int networkEpoch, int clusterId, int homeGeneration) {}
 
   private final Scheduler scheduler;
   private final Router router;
@@ -85,13 +93,29 @@ public final class AbsenceBasis {
         });
   }
 
-  private Coverage getCoverage(BankQueue bank) {
+  /** Returns whether a look-up in {@code session} gains nothing by a head after the bank's move. */
+  boolean coversLatestMove(Coverage coverage, BankQueue bank, ClusterSession session) {
+    return coverage.homeGeneration() == router.getHomeGeneration(bank.getBankId())
+        || session.isUnavailable();
+  }
+
+  /** Returns the scope of a look-up in {@code session} that starts now. */
+  Scope createScope(BankQueue bank, ClusterSession session, int networkEpoch) {
+    int generation = getCoverage(bank).homeGeneration();
+    boolean isCurrentHome =
+        generation == router.getHomeGeneration(bank.getBankId())
+            && session.equals(router.findBankSession(bank.getBankId()));
+    return new Scope(networkEpoch, session.getClusterId(), isCurrentHome ? generation : 0);
+  }
+
+  Coverage getCoverage(BankQueue bank) {
     return coverageByBank.getOrDefault(bank, Coverage.NONE);
   }
 
   private CompletableFuture<Coverage> readHead(
       CallContext callContext, BankQueue bank, boolean isMigrated) {
     long requestNanos = scheduler.getMonotonicNanos();
+    int homeGeneration = router.getHomeGeneration(bank.getBankId());
     return reads
         .readHomeHead(callContext, bank.getBankId())
         .thenApply(
@@ -100,7 +124,7 @@ public final class AbsenceBasis {
                 coverageByBank.put(
                     bank,
                     new Coverage(
-                        requestNanos, isMigrated || getCoverage(bank).includesMigration()));
+                        requestNanos, isMigrated || getCoverage(bank).includesMigration(), homeGeneration));
               }
               return getCoverage(bank);
             });

@@ -344,7 +344,7 @@ public final class BankQueue {
     FailoverCall.start(
             scheduler,
             check,
-            () -> router.findSettledBankSession(bankId),
+            () -> router.findLocatedBankSession(bankId),
             FailoverCall.READ_TIMEOUT_NANOS,
             new AdmissionCheck(needsMigration))
         .whenComplete(
@@ -359,6 +359,9 @@ public final class BankQueue {
                   markStartedMigrated();
                 }
                 onAdmitted.run();
+              } else if (router.findSettledBankSession(bankId) == null) {
+                // The unverified change may explain the rejection. The next tick checks again.
+                resetAdmission();
               } else {
                 onRejected.accept(convertStaleRejection(session, Failures.fromThrowable(failure)));
               }

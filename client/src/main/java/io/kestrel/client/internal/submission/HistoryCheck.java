@@ -1,5 +1,8 @@
 package io.kestrel.client.internal.submission;
 
+import io.kestrel.client.internal.lookup.TransferLookup;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.Outcome;
@@ -42,6 +45,12 @@ public final class HistoryCheck {
   private static final Outcome DEADLINE_REFUSAL =
       Submission.createDeadlineRefusal("the voters cannot look up its keys in the bank's history");
 
+  /** In a larger cluster, a signature of each voter costs more than a shared head. */
+  private static final int MAX_UNANIMOUS_VOTER_COUNT = 13;
+
+  /** Limits how often a silent voter delays a look-up. */
+  private static final long UNANIMOUS_BACKOFF_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   private final Scheduler scheduler;
   private final TrustedState trustedState;
   private final PaymentFollower follower;
@@ -49,6 +58,7 @@ public final class HistoryCheck {
   private final Set<BankQueue> banksWithLookup = new HashSet<>();
   private final Set<BankQueue> banksWithRetry = new HashSet<>();
   private final Map<BankQueue, Set<Submission>> deferredByBank = new LinkedHashMap<>();
+  private long nextUnanimousLookupNanos;
 
   public HistoryCheck(
       Scheduler scheduler,
@@ -59,6 +69,7 @@ public final class HistoryCheck {
     this.trustedState = trustedState;
     this.follower = follower;
     this.absenceBasis = absenceBasis;
+    this.nextUnanimousLookupNanos = scheduler.getMonotonicNanos();
   }
 
   /**
@@ -155,15 +166,17 @@ public final class HistoryCheck {
     LookupResults results = new LookupResults();
     Predicate<AbsenceBasis.Coverage> coversBatch =
         coverage -> batch.stream().allMatch(coverage::includesHistoryOf);
-    absenceBasis
-        .readCoverage(bank, coversBatch)
+    Supplier<TransferLookup> createLookup =
+        () -> results.createLookup(session, trustedState, bank.getBankId(), keys);
+    boolean needsHead = !coversBatch.test(absenceBasis.getCoverage(bank));
+    (needsHead && canAskAllVoters(session, bank)
+            ? askAllVoters(bank, createLookup.get())
+            : CompletableFuture.completedFuture(false))
         .thenCompose(
-            coverage ->
-                coversBatch.test(coverage)
-                    ? results
-                        .createLookup(session, trustedState, bank.getBankId(), keys)
-                        .start(scheduler, new CallContext(bank::getPrincipal))
-                    : CompletableFuture.completedFuture(false))
+            isDecided ->
+                isDecided
+                    ? CompletableFuture.completedFuture(true)
+                    : lookUpAtHead(bank, coversBatch, createLookup))
         .whenComplete(
             (isDecided, failure) ->
                 scheduler.schedule(
@@ -177,6 +190,44 @@ public final class HistoryCheck {
                       }
                       onFinished.run();
                     }));
+  }
+
+  /** A migrated bank reads one head, which then covers all its submissions. */
+  private boolean canAskAllVoters(ClusterSession session, BankQueue bank) {
+    return !bank.isMigrated()
+        && !session.lacksLiveQuorum()
+        && scheduler.getMonotonicNanos() - nextUnanimousLookupNanos >= 0
+        && session.getConfiguration().voters().size() <= MAX_UNANIMOUS_VOTER_COUNT
+        && session.getSelector().listResponsiveVoters().size() == session.getLinks().size();
+  }
+
+  /**
+   * A correct voter has executed each entry that has a receipt, so an absence that all voters sign
+   * needs no current head.
+   */
+  private CompletableFuture<Boolean> askAllVoters(BankQueue bank, TransferLookup lookup) {
+    return lookup
+        .requireAllVoters()
+        .start(scheduler, new CallContext(bank::getPrincipal))
+        .whenComplete(
+            (isDecided, failure) -> {
+              if (Boolean.FALSE.equals(isDecided)) {
+                nextUnanimousLookupNanos = scheduler.getMonotonicNanos() + UNANIMOUS_BACKOFF_NANOS;
+              }
+            });
+  }
+
+  private CompletableFuture<Boolean> lookUpAtHead(
+      BankQueue bank,
+      Predicate<AbsenceBasis.Coverage> coversBatch,
+      Supplier<TransferLookup> createLookup) {
+    return absenceBasis
+        .readCoverage(bank, coversBatch)
+        .thenCompose(
+            coverage ->
+                coversBatch.test(coverage)
+                    ? createLookup.get().start(scheduler, new CallContext(bank::getPrincipal))
+                    : CompletableFuture.completedFuture(false));
   }
 
   private void applyResults(Submission submission, LookupResults results) {

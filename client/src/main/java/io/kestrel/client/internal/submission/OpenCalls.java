@@ -141,12 +141,12 @@ public final class OpenCalls {
     }
   }
 
-  /** The home has a quorum, so another client may have a key in one of its batches. */
+  /** The home's voters answer, and another client may have a key in one of its batches. */
   @SuppressWarnings("FutureReturnValueIgnored")
   private void refuseIfAbsent(OpenCall call, Outcome refusal) {
     BankQueue bank = call.getBank();
     ClusterSession session = router.findBankSession(bank.getBankId());
-    if (session == null) {
+    if (session == null || !session.isReadable()) {
       call.endUnsent(refusal);
       return;
     }

@@ -1,5 +1,6 @@
 package io.kestrel.client.internal.submission;
 
+import java.util.function.ToIntFunction;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.state.TrustedState;
@@ -81,17 +82,17 @@ public final class OutcomeReporter {
    */
   boolean mayBeRecorded(Submission submission) {
     // Any submission that is open beside a withdrawn one began after its refusal was decided.
-    return mayBeRecorded(submission, submission.isWithdrawn() ? Integer.MAX_VALUE : 1);
+    return mayBeRecorded(submission, id -> submission.isWithdrawn() ? Integer.MAX_VALUE : 1);
   }
 
-  /** Does the same if {@code unsentCount} open submissions of the ID are never sent again. */
-  boolean mayBeRecorded(Submission submission, int unsentCount) {
+  /** Does the same if {@code countUnsent} open submissions of each ID are never sent again. */
+  boolean mayBeRecorded(Submission submission, ToIntFunction<UUID> countUnsent) {
     // In this order no submission is missed that is sent and ends meanwhile.
     if (submission.isResubmission()) {
       return true;
     }
     for (UUID id : submission.getIds()) {
-      if (openCounts.getCount(submission.getBankId(), id) > unsentCount) {
+      if (openCounts.getCount(submission.getBankId(), id) > countUnsent.applyAsInt(id)) {
         return true;
       }
     }

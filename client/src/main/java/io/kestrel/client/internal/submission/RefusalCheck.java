@@ -1,5 +1,8 @@
 package io.kestrel.client.internal.submission;
 
+import java.util.Queue;
+import java.util.HashSet;
+import java.util.ArrayDeque;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.internal.callback.Callbacks;
@@ -31,15 +34,15 @@ import java.util.concurrent.TimeUnit;
  * of its ID may be (docs/outcomes.md).
  *
  * <ol>
- *   <li>The ID is looked up if the client has sent it before, or if the home has a quorum.
+ *   <li>The ID is looked up if the client has sent it before, or if the home's voters answer.
  *   <li>A recorded ID gives a receipt. One that no known submission can record is refused.
  *   <li>Any other returns to its bank's queue after a delay, until its deadline.
  * </ol>
  */
 public final class RefusalCheck {
-  /** With these causes the home has a quorum, and is not overloaded. */
+  /** With these causes the voters of the home answer, and are not overloaded. */
   private static final Set<ErrorCode> LOOKUP_CODES =
-      EnumSet.of(ErrorCode.BANK_SUSPENDED, ErrorCode.NOT_ORDERED);
+      EnumSet.of(ErrorCode.BANK_SUSPENDED, ErrorCode.NOT_ORDERED, ErrorCode.NO_QUORUM);
 
   /** These causes do not pass by themselves, so waiting is pointless. */
   private static final Set<ErrorCode> UNRECOVERABLE_CODES =
@@ -56,6 +59,9 @@ public final class RefusalCheck {
   private static final long INTERVAL_PER_BANK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private static final int REQUEUE_TICK_COUNT = 5;
+
+  /** Bounds the work per refusal. Submissions that link more keys wait for their deadline. */
+  private static final int MAX_LINKED_KEY_COUNT = 64;
 
   private record Refusal(Submission submission, Failure cause, long lookupDeadlineNanos) {}
 
@@ -75,8 +81,8 @@ public final class RefusalCheck {
   /** Bounded by the limit on outstanding transfers. */
   private final List<Refusal> deferredRefusals = new ArrayList<>();
 
-  /** The refusals of the two collections above, by their keys. */
-  private final Map<List<TransferKey>, Set<Refusal>> refusalsById = new HashMap<>();
+  /** The refusals of the two collections above, by each of their keys. */
+  private final Map<TransferKey, Set<Refusal>> refusalsById = new HashMap<>();
 
   private int tickCount;
 
@@ -123,7 +129,9 @@ public final class RefusalCheck {
         isSuspension(cause) ? remainingNanos : Math.min(LOOKUP_TIMEOUT_NANOS, remainingNanos);
     Refusal refusal = new Refusal(submission, cause, nowNanos + timeoutNanos);
     getLookups(bank).add(refusal);
-    refusalsById.computeIfAbsent(submission.listKeys(), key -> new LinkedHashSet<>()).add(refusal);
+    for (TransferKey key : submission.listKeys()) {
+      refusalsById.computeIfAbsent(key, ignored -> new LinkedHashSet<>()).add(refusal);
+    }
   }
 
   /** Returns the submissions that should be queued again, oldest first. */
@@ -169,9 +177,10 @@ public final class RefusalCheck {
   }
 
   private void removeRefusal(Refusal refusal) {
-    refusalsById.computeIfPresent(
-        refusal.submission().listKeys(),
-        (key, refusals) -> refusals.remove(refusal) && refusals.isEmpty() ? null : refusals);
+    for (TransferKey key : refusal.submission().listKeys()) {
+      refusalsById.computeIfPresent(
+          key, (ignored, refusals) -> refusals.remove(refusal) && refusals.isEmpty() ? null : refusals);
+    }
   }
 
   private void refuseOrDefer(Refusal refusal) {
@@ -194,20 +203,33 @@ public final class RefusalCheck {
     }
   }
 
-  /** Refuses the open submissions of a new ID together, if they only wait for each other. */
+  /** Refuses the submissions that shared new keys link, if they only wait for each other. */
   private void refuseDuplicates(Submission submission) {
-    Set<Refusal> duplicates = refusalsById.getOrDefault(submission.listKeys(), Set.of());
+    Set<Refusal> duplicates = new LinkedHashSet<>();
+    Set<TransferKey> visitedKeys = new HashSet<>(submission.listKeys());
+    Queue<TransferKey> keys = new ArrayDeque<>(submission.listKeys());
+    for (TransferKey key = keys.poll(); key != null; key = keys.poll()) {
+      for (Refusal refusal : refusalsById.getOrDefault(key, Set.of())) {
+        duplicates.add(refusal);
+        refusal.submission().listKeys().stream().filter(visitedKeys::add).forEach(keys::add);
+      }
+      if (visitedKeys.size() > MAX_LINKED_KEY_COUNT) {
+        return;
+      }
+    }
     if (duplicates.size() > 1
-        && !submission.isFinished()
-        && !reporter.mayBeRecorded(submission, duplicates.size())
-        && sentIds.isNew(submission)
-        && duplicates.stream()
-            .map(Refusal::submission)
-            .noneMatch(duplicate -> duplicate.isResubmission() || duplicate.isFinished())) {
+        && duplicates.stream().map(Refusal::submission).allMatch(this::waitsOnlyForRefusals)) {
       duplicates.forEach(duplicate -> reporter.withdrawSubmission(duplicate.submission()));
       duplicates.forEach(duplicate -> duplicate.submission().refuse(duplicate.cause()));
-      refusalsById.remove(submission.listKeys());
+      visitedKeys.forEach(refusalsById::remove);
     }
+  }
+
+  private boolean waitsOnlyForRefusals(Submission submission) {
+    return !submission.isFinished()
+        && !reporter.mayBeRecorded(
+            submission, id -> refusalsById.getOrDefault(submission.createKey(id), Set.of()).size())
+        && sentIds.isNew(submission);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -227,7 +249,7 @@ public final class RefusalCheck {
             .toList();
     absenceBasis
         .readCoverage(
-            bank, coverage -> batch.stream().allMatch(refusal -> isCovered(refusal, coverage)))
+            bank, coverage -> (!isExpired || absenceBasis.coversLatestMove(coverage, bank, session)) && batch.stream().allMatch(refusal -> isCovered(refusal, coverage)))
         // The look-up reports why the bank cannot read.
         .exceptionally(failure -> AbsenceBasis.Coverage.NONE)
         .thenCompose(coverage -> lookUpBatch(session, batch, coverage))
@@ -268,7 +290,8 @@ public final class RefusalCheck {
                 .filter(expiryMillis -> expiryMillis < session.getChainTimeMillis())
                 .max()
                 .orElse(0);
-    int networkEpoch = trustedState.getState().networkEpoch();
+    AbsenceBasis.Scope scope =
+ absenceBasis.createScope(bank, session, trustedState.getState().networkEpoch());
     SubmissionIndex index = new SubmissionIndex(bank.getBankId(), submissions, follower);
     TransferLookup lookup =
         new TransferLookup(
@@ -291,7 +314,7 @@ public final class RefusalCheck {
                       sentIds.recordForeignIds(List.of(submission));
                     } else if (beforeMillis > 1 && index.isAbsent(submission)) {
                       sentIds.recordAbsence(
-                          submission, beforeMillis, networkEpoch, session.getClusterId());
+                          submission, beforeMillis, scope);
                     }
                   });
               Callbacks.runForEach(

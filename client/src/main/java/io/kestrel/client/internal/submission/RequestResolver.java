@@ -1,5 +1,8 @@
 package io.kestrel.client.internal.submission;
 
+import java.util.function.Predicate;
+import java.util.concurrent.CompletableFuture;
+import io.kestrel.client.internal.session.ClusterSession;
 import io.kestrel.client.internal.callback.Callbacks;
 import io.kestrel.client.internal.lookup.TransferLookup;
 import io.kestrel.client.internal.read.ReadBasis;
@@ -40,6 +43,7 @@ public final class RequestResolver {
   private final SentIdRecorder sentIds;
   private final RefusalCheck refusals;
   private final PaymentFollower follower;
+  private final AbsenceBasis absenceBasis;
   private final Set<BankQueue> busyBanks = new HashSet<>();
 
   public RequestResolver(
@@ -47,12 +51,13 @@ public final class RequestResolver {
       TrustedState trustedState,
       SentIdRecorder sentIds,
       RefusalCheck refusals,
-      PaymentFollower follower) {
+      PaymentFollower follower, AbsenceBasis absenceBasis) {
     this.scheduler = scheduler;
     this.trustedState = trustedState;
     this.sentIds = sentIds;
     this.refusals = refusals;
     this.follower = follower;
+    this.absenceBasis = absenceBasis;
   }
 
   /**
@@ -82,6 +87,23 @@ public final class RequestResolver {
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private void startLookup(BankQueue bank, List<SentRequest> candidates) {
+    ClusterSession session = candidates.get(0).getSession();
+    Predicate<AbsenceBasis.Coverage> isSufficient =
+        coverage -> absenceBasis.coversLatestMove(coverage, bank, session);
+    busyBanks.add(bank);
+    absenceBasis
+        .readCoverage(bank, isSufficient)
+        // The look-up reports why the bank cannot read.
+        .exceptionally(failure -> AbsenceBasis.Coverage.NONE)
+        .thenCompose(coverage -> lookUpRequests(bank, candidates))
+        .whenComplete(
+            (isDecided, failure) -> {
+              long delayNanos = Boolean.TRUE.equals(isDecided) ? 0 : RETRY_DELAY_NANOS;
+              scheduler.schedule(delayNanos, () -> busyBanks.remove(bank));
+            });
+  }
+
+  private CompletableFuture<Boolean> lookUpRequests(BankQueue bank, List<SentRequest> candidates) {
     List<SentRequest> requests = new ArrayList<>();
     List<Submission> submissions = new ArrayList<>();
     int idCount = 0;
@@ -102,10 +124,14 @@ public final class RequestResolver {
     long beforeMillis =
         requests.stream().mapToLong(SentRequest::getExpiryMillis).max().orElse(0) + 1;
     SubmissionIndex index = new SubmissionIndex(bank.getBankId(), submissions, follower);
-    int networkEpoch = trustedState.getState().networkEpoch();
-    busyBanks.add(bank);
-    new TransferLookup(
-            requests.get(0).getSession(),
+    if (index.listIds().isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    ClusterSession session = requests.get(0).getSession();
+    AbsenceBasis.Scope scope =
+        absenceBasis.createScope(bank, session, trustedState.getState().networkEpoch());
+    return new TransferLookup(
+            session,
             new ReadBasis(trustedState),
             bank.getBankId(),
             index.listIds(),
@@ -113,20 +139,17 @@ public final class RequestResolver {
             index)
         .start(scheduler, new CallContext(bank::getPrincipal))
         .whenComplete(
-            (isDecided, failure) -> {
-              Callbacks.runForEach(
-                  requests,
-                  request -> finishRequest(request, index, beforeMillis, networkEpoch, failure));
-              long delayNanos = Boolean.TRUE.equals(isDecided) ? 0 : RETRY_DELAY_NANOS;
-              scheduler.schedule(delayNanos, () -> busyBanks.remove(bank));
-            });
+            (isDecided, failure) ->
+                Callbacks.runForEach(
+                    requests,
+                    request -> finishRequest(request, index, beforeMillis, scope, failure)));
   }
 
   private void finishRequest(
       SentRequest request,
       SubmissionIndex index,
       long beforeMillis,
-      int networkEpoch,
+      AbsenceBasis.Scope scope,
       @Nullable Throwable failure) {
     // After a replacement, its submissions belong to a request that this look-up does not cover.
     if (request.isFinished()) {
@@ -137,7 +160,7 @@ public final class RequestResolver {
     request.removeSubmissions(Set.copyOf(absent));
     for (Submission submission : absent) {
       sentIds.recordAbsence(
-          submission, beforeMillis, networkEpoch, request.getSession().getClusterId());
+          submission, beforeMillis, scope);
       refusals.refuseSubmission(submission, request.explainAbsence());
     }
     request.finishIfComplete();

@@ -187,7 +187,7 @@ public final class RequestTracker {
     requests.add(pending);
     sendableWeight += pending.getWeight();
     sentIds
-        .recordSending(submissions, pending.getExpiryMillis(), session.getClusterId())
+        .recordSending(submissions, header)
         .whenComplete(
             (ignored, failure) -> {
               if (failure == null) {

@@ -1,5 +1,6 @@
 package io.kestrel.client.internal.submission;
 
+import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.client.internal.session.CallFailedException;
 import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.state.ClientState;
@@ -153,16 +154,15 @@ public final class SentIdRecorder {
     }
   }
 
-  /** Completes once a request with {@code submissions} and {@code expiryMillis} may be sent. */
+  /** Completes once a request with {@code submissions} and {@code header} may be sent. */
   CompletableFuture<Void> recordSending(
-      List<Submission> submissions, long expiryMillis, int clusterId) {
+      List<Submission> submissions, RequestHeader header) {
     if (unsyncedCount >= MAX_UNSYNCED_COUNT) {
       return CompletableFuture.failedFuture(
           new IOException(unsyncedCount + " earlier transfers await a sync of the store"));
     }
     unsyncedCount += submissions.size();
-    return writeSending(
-            submissions.get(0).getBankId(), listIds(submissions), expiryMillis, clusterId)
+    return writeSending(listIds(submissions), header)
         .whenComplete(
             (ignored, failure) -> {
               unsyncedCount -= submissions.size();
@@ -183,12 +183,14 @@ public final class SentIdRecorder {
         .thenRun(() -> hasLastWriteFailed = false);
   }
 
-  private CompletableFuture<Void> writeSending(
-      int bankId, List<UUID> ids, long expiryMillis, int clusterId) {
+  private CompletableFuture<Void> writeSending(List<UUID> ids, RequestHeader header) {
+    int bankId = header.bankId();
+    int clusterId = header.clusterId();
+    long expiryMillis = header.expiryMillis();
     int networkEpoch = trustedState.getState().networkEpoch();
     CompletableFuture<Void> epochWrite =
         CompletableFuture.allOf(
-            sentIds.recordNetworkEpoch(networkEpoch), sentIds.recordHome(bankId, clusterId));
+            sentIds.recordNetworkEpoch(networkEpoch), sentIds.recordHome(bankId, clusterId, header.getHomeGeneration()));
     if (areIdsInState) {
       trustedState.addHomeKey(sentIds.computeHomeKey(bankId, clusterId));
     }
@@ -215,7 +217,7 @@ public final class SentIdRecorder {
 
   /** Notes a proof that no request that expires before {@code beforeMillis} records an open ID. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  void recordAbsence(Submission submission, long beforeMillis, int networkEpoch, int clusterId) {
+  void recordAbsence(Submission submission, long beforeMillis, AbsenceBasis.Scope scope) {
     ClientState state = trustedState.getState();
     for (ClusterRecord cluster : state.clusters()) {
       if (cluster.isRetired()) {
@@ -225,8 +227,8 @@ public final class SentIdRecorder {
     for (UUID id : submission.listOpenIds()) {
       awaitSync(
           CompletableFuture.allOf(
-              sentIds.recordHome(submission.getBankId(), clusterId),
-              sentIds.recordAbsent(submission.getBankId(), id, beforeMillis, networkEpoch)));
+              sentIds.recordHome(submission.getBankId(), scope.clusterId(), scope.homeGeneration()),
+              sentIds.recordAbsent(submission.getBankId(), id, beforeMillis, scope.networkEpoch(), scope.homeGeneration())));
     }
   }
 

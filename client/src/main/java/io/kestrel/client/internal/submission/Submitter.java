@@ -17,7 +17,8 @@ import io.kestrel.protocol.transfer.Transfer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
@@ -86,8 +87,8 @@ public final class Submitter {
   /** Banks that wait for their own {@link BankWindow}. */
   private final Set<BankQueue> limitedBanks = new LinkedHashSet<>();
 
-  /** Banks whose admission is checked a second time. */
-  private final Set<BankQueue> recheckedBanks = new HashSet<>();
+  /** Banks whose admission is checked a second time, and whether a current head preceded that. */
+  private final Map<BankQueue, Boolean> headConfirmationsByBank = new HashMap<>();
 
   private boolean isSendScheduled;
 
@@ -371,7 +372,7 @@ public final class Submitter {
                     router,
                     session,
                     () -> {
-                      recheckedBanks.remove(bank);
+                      headConfirmationsByBank.remove(bank);
                       flushBank(bank);
                     },
                     failure -> handleRejection(bank, failure))
@@ -410,23 +411,39 @@ public final class Submitter {
   }
 
   /**
-   * The voters may be a moment behind the entry that makes them the bank's home. So {@code
-   * WRONG_REGION} counts only if they repeat it after a current head.
+   * The voters may lack the entry that makes them the bank's home. So {@code WRONG_REGION} counts
+   * only if they repeat it after a current head.
    */
   @SuppressWarnings("FutureReturnValueIgnored")
   private void handleRejection(BankQueue bank, Failure cause) {
-    if (cause.getCode() != ErrorCode.WRONG_REGION || !recheckedBanks.add(bank)) {
-      recheckedBanks.remove(bank);
+    Boolean isHeadConfirmed = headConfirmationsByBank.remove(bank);
+    if (cause.getCode() != ErrorCode.WRONG_REGION) {
       refuseQueue(bank, cause);
-      return;
+    } else if (isHeadConfirmed != null) {
+      refuseQueue(bank, isHeadConfirmed ? cause : createUnconfirmedRejection(cause));
+    } else {
+      long rejectionNanos = scheduler.getMonotonicNanos();
+      absenceBasis
+          .readCoverage(bank, coverage -> false)
+          .whenComplete(
+              (coverage, failure) -> {
+                // No retry reads a head that the voters deny to this bank.
+                headConfirmationsByBank.put(
+                    bank,
+                    failure == null
+                        ? coverage.isCurrentAt(rejectionNanos)
+                        : Failures.isPermanent(Failures.fromThrowable(failure)));
+                bank.resetAdmission();
+                flushBank(bank);
+              });
     }
-    absenceBasis
-        .readCoverage(bank, coverage -> false)
-        .whenComplete(
-            (coverage, failure) -> {
-              bank.resetAdmission();
-              flushBank(bank);
-            });
+  }
+
+  private static Failure createUnconfirmedRejection(Failure cause) {
+    return Failures.create(
+        ErrorCode.BEHIND,
+        "no quorum has confirmed that the ledger is current; retry later. In that ledger: "
+            + cause.getMessage());
   }
 
   private void refuseQueue(BankQueue bank, Failure cause) {
