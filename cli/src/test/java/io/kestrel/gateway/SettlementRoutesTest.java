@@ -1,6 +1,5 @@
 package io.kestrel.gateway;
 
-import java.util.UUID;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -111,7 +111,9 @@ class SettlementRoutesTest extends GatewayTestBase {
         "/transfer/result",
         "return_exceeds_original");
     String payment =
-        "{'transfer_id': '" + UUID.randomUUID() + "', 'payer_account': 100, 'payee_account': 200, 'currency': 'EUR',";
+        "{'transfer_id': '"
+            + UUID.randomUUID()
+            + "', 'payer_account': 100, 'payee_account': 200, 'currency': 'EUR',";
     assertReply(sendJson("/v1/transfers", payment + " 'amount': '1'}"), 200, "/status", "saved");
     String addedId = UUID.randomUUID().toString();
     String resend = payment + " 'amount': '2', 'alternate_id': '" + addedId + "'}";

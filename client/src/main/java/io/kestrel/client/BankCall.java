@@ -1,9 +1,9 @@
 package io.kestrel.client;
 
-import io.kestrel.protocol.api.Failure;
-import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.internal.submission.OpenCall;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.Failure;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +29,9 @@ public final class BankCall implements AutoCloseable {
 
   /**
    * Runs {@code steps} on this thread, and closes the call when their future completes. If the
-   * deadline passes, the home refuses writes, or a read fails transiently, before they have submitted a key, their reads fail
-   * and they can submit nothing. The result is then {@code mapUnsent} of a refused or unknown
-   * outcome. Cancelling the future does not stop the steps.
+   * deadline passes, the home refuses writes, or a read fails transiently, before they have
+   * submitted a key, their reads fail and they can submit nothing. The result is then {@code
+   * mapUnsent} of a refused or unknown outcome. Cancelling the future does not stop the steps.
    */
   @SuppressWarnings("FutureReturnValueIgnored")
   public <T> CompletableFuture<T> runSteps(

@@ -471,8 +471,8 @@ public final class BankClient extends AccountReader {
   /**
    * Pays back {@code amount} of the settled transfer to this bank at {@code originalPosition}. It
    * reads the earlier returns first. The future fails, and this call sent nothing, if the position
-   * has no such transfer. An outage, a transient failure of a read or the deadline gives an outcome,
-   * as in {@link #submit}.
+   * has no such transfer. An outage, a transient failure of a read or the deadline gives an
+   * outcome, as in {@link #submit}.
    *
    * @param id a new ID of this bank, to be reused in retries
    */

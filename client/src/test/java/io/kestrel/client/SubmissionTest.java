@@ -347,7 +347,9 @@ class SubmissionTest extends ScriptedTestBase {
     }
 
     assertRefused(
-        openBank(createBuilder()).submit(createTransfer(1)), ErrorCode.BEHIND, Duration.ofSeconds(5));
+        openBank(createBuilder()).submit(createTransfer(1)),
+        ErrorCode.BEHIND,
+        Duration.ofSeconds(5));
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.kestrel.gateway;
 
-import org.jspecify.annotations.Nullable;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
@@ -14,6 +13,7 @@ import io.kestrel.protocol.api.ErrorCode;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /** A call that ends with an error status, a stable code and a message for the caller. */
 final class HttpError extends RuntimeException {
@@ -74,7 +74,7 @@ final class HttpError extends RuntimeException {
             selectStatus(cause.getCode()),
             cause.getCode().name().toLowerCase(Locale.ROOT),
             String.valueOf(cause.getMessage()),
- cause)
+            cause)
         : exception;
   }
 

@@ -1,14 +1,11 @@
 package io.kestrel.gateway;
 
-import io.kestrel.protocol.api.ErrorCode;
-import io.kestrel.client.KestrelException;
-import java.util.concurrent.CompletionException;
-import java.time.Duration;
 import static io.kestrel.gateway.HttpError.awaitAnswer;
 import static java.net.HttpURLConnection.HTTP_OK;
 
 import io.kestrel.client.BankClient;
 import io.kestrel.client.GroupProposal;
+import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.command.Amounts;
@@ -18,16 +15,19 @@ import io.kestrel.command.JsonFields;
 import io.kestrel.command.view.GroupStatusView;
 import io.kestrel.command.view.ReservationView;
 import io.kestrel.command.view.ReturnsView;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;

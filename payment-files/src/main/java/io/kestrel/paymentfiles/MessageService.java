@@ -74,7 +74,8 @@ public final class MessageService implements AutoCloseable {
 
     /** Returns how many reads of the ledger the answer has open at a time. */
     public int getConcurrentReadCount() {
-      return header == null || (header.ordersPayments(options) && options.reservationDuration == null)
+      return header == null
+              || (header.ordersPayments(options) && options.reservationDuration == null)
           ? 0
           : Math.min(getTransactionCount(), FollowUpRun.PAGE_TRANSACTION_COUNT);
     }

@@ -43,7 +43,8 @@ public final class Dashboard implements Closeable {
       boolean isBehindProxy)
       throws IOException {
     monitor = new NetworkMonitor(genesis, firstRegion, operators);
-    requiresLoopbackHost = !isBehindProxy && !address.isUnresolved() && address.getAddress().isLoopbackAddress();
+    requiresLoopbackHost =
+        !isBehindProxy && !address.isUnresolved() && address.getAddress().isLoopbackAddress();
     server = new PageServer(address, this::createPage);
   }
 

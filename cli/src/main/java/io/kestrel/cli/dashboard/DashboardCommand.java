@@ -76,7 +76,8 @@ public final class DashboardCommand implements Callable<Integer> {
     }
     Genesis genesis = GenesisFile.read(profile.genesisFile());
     try {
-      return new Dashboard(socketAddress, genesis, profile.region(), sessions::getOperator, isBehindProxy);
+      return new Dashboard(
+          socketAddress, genesis, profile.region(), sessions::getOperator, isBehindProxy);
     } catch (SocketException exception) {
       throw new InputException(
           "cannot listen on --listen=%s (%s); choose a free port on an address of this machine"

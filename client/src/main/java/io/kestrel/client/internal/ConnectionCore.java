@@ -151,7 +151,8 @@ public final class ConnectionCore {
     returnSubmitter = new ReturnSubmitter(this::execute);
     submittingCalls = new OpenCalls(scheduler, router, trustedState, reporter, sentIdRecorder);
     RequestResolver resolver =
-        new RequestResolver(scheduler, trustedState, sentIdRecorder, refusals, follower, absenceBasis);
+        new RequestResolver(
+            scheduler, trustedState, sentIdRecorder, refusals, follower, absenceBasis);
     RequestTracker tracker =
         new RequestTracker(
             scheduler,

@@ -1,6 +1,5 @@
 package io.kestrel.client.state;
 
-import java.util.HashMap;
 import static io.kestrel.client.state.IdLogReader.DAMAGE_KEY;
 import static io.kestrel.client.state.IdRun.RECORD_BYTES;
 
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

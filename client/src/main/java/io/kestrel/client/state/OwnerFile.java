@@ -69,7 +69,8 @@ final class OwnerFile {
       throw new FileSystemException(
           path.toString(),
           null,
-          "another machine wrote to this state file concurrently, expected one state file per machine");
+          "another machine wrote to this state file concurrently, expected one state file per"
+              + " machine");
     }
   }
 

@@ -1,7 +1,5 @@
 package io.kestrel.client.state;
 
-import java.net.UnknownHostException;
-import java.net.InetAddress;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -9,6 +7,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.protocol.file.DurableDirectories;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;

@@ -50,9 +50,7 @@ public final class SentIdFilter implements Encodable {
   /** The largest segment with {@link #MIN_HASH_COUNT}. Each later one has one more hash. */
   private static final int UNIFORM_SIZE_EXPONENT = 24;
 
-  /**
-   * A full segment has at most about 1 false positive in 4,000, and all together 1 in 570.
-   */
+  /** A full segment has at most about 1 false positive in 4,000, and all together 1 in 570. */
   private static final List<Segment> SEGMENTS = createSegments();
 
   /** The most that a {@link BitSet} can index: 256 MiB, for about 88 million keys. */

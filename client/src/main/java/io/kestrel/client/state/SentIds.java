@@ -208,7 +208,8 @@ public final class SentIds {
     return putValue(computeClusterKey(0, clusterId, RETIRED_TAG), Integer.MAX_VALUE - networkEpoch);
   }
 
-  private boolean hasSeveralHomes(int bankId, long networkEpoch, long generation) throws IOException {
+  private boolean hasSeveralHomes(int bankId, long networkEpoch, long generation)
+      throws IOException {
     long clusterCount =
         Math.max(earlierClusterCount, getValue(computeClusterKey(bankId, 0, MAX_HOME_TAG)));
     int homeCount = 0;
@@ -343,10 +344,9 @@ public final class SentIds {
     long value = sentIds.getValues(new long[] {key})[0];
     if (value == IdMap.UNKNOWN_VALUE) {
       throw new IOException(
-          "the .sent files beside the state file are damaged, shortened or missing, or two machines have"
-              + " written them concurrently; stop their"
-              + " processes, remove those files and the .extent file, and use resubmit for earlier"
-              + " IDs");
+          "the .sent files beside the state file are damaged, shortened or missing, or two machines"
+              + " have written them concurrently; stop their processes, remove those files and the"
+              + " .extent file, and use resubmit for earlier IDs");
     }
     return value;
   }

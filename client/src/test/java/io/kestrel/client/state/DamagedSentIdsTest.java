@@ -1,11 +1,11 @@
 package io.kestrel.client.state;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.nio.channels.FileChannel;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;

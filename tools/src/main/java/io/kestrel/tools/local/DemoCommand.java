@@ -32,7 +32,11 @@ public final class DemoCommand implements Callable<Integer> {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     Dashboard dashboard =
         new Dashboard(
-            address, genesis, genesis.getClusters().getFirst().name(), clients::getOperator, /* isBehindProxy= */ false);
+            address,
+            genesis,
+            genesis.getClusters().getFirst().name(),
+            clients::getOperator,
+            /* isBehindProxy= */ false);
     printLine("Watch it live at " + dashboard.getUrl() + "\n");
     return dashboard;
   }

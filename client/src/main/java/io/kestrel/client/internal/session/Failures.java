@@ -1,6 +1,7 @@
 package io.kestrel.client.internal.session;
 
 import static java.util.Objects.requireNonNull;
+
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import java.util.EnumSet;
@@ -25,7 +26,10 @@ public final class Failures {
     return Failure.newBuilder().setCode(code).setMessage(message).build();
   }
 
-  /** Returns the failure of a future of {@link FailoverCall} or {@link VoterPoll}, or of a dependent stage. */
+  /**
+   * Returns the failure of a future of {@link FailoverCall} or {@link VoterPoll}, or of a dependent
+   * stage.
+   */
   public static Failure fromThrowable(Throwable throwable) {
     Throwable cause = throwable instanceof CompletionException ? throwable.getCause() : throwable;
     return ((CallFailedException) requireNonNull(cause)).getFailure();

@@ -1,7 +1,5 @@
 package io.kestrel.client.internal.settlement;
 
-import java.util.Optional;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.BankClient;
@@ -17,7 +15,9 @@ import io.kestrel.protocol.entry.Returns;
 import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

@@ -124,7 +124,9 @@ public final class AbsenceBasis {
                 coverageByBank.put(
                     bank,
                     new Coverage(
-                        requestNanos, isMigrated || getCoverage(bank).includesMigration(), homeGeneration));
+                        requestNanos,
+                        isMigrated || getCoverage(bank).includesMigration(),
+                        homeGeneration));
               }
               return getCoverage(bank);
             });

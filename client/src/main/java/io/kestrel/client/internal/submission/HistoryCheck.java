@@ -1,8 +1,5 @@
 package io.kestrel.client.internal.submission;
 
-import io.kestrel.client.internal.lookup.TransferLookup;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.Outcome;
@@ -12,6 +9,7 @@ import io.kestrel.client.internal.callback.Callbacks;
 import io.kestrel.client.internal.legacy.LegacyClaims;
 import io.kestrel.client.internal.lookup.FormerKeys;
 import io.kestrel.client.internal.lookup.LookupResults;
+import io.kestrel.client.internal.lookup.TransferLookup;
 import io.kestrel.client.internal.session.CallContext;
 import io.kestrel.client.internal.session.ClusterSession;
 import io.kestrel.client.internal.session.Failures;
@@ -29,7 +27,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

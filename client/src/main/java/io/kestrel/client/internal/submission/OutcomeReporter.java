@@ -1,6 +1,5 @@
 package io.kestrel.client.internal.submission;
 
-import java.util.function.ToIntFunction;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.state.TrustedState;
@@ -15,6 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /**
  * The one path by which an outcome reaches the application. It refuses no ID that another

@@ -1,8 +1,5 @@
 package io.kestrel.client.internal.submission;
 
-import java.util.Queue;
-import java.util.HashSet;
-import java.util.ArrayDeque;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.internal.callback.Callbacks;
@@ -18,13 +15,16 @@ import io.kestrel.protocol.receipt.AbsenceStatement;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -179,7 +179,8 @@ public final class RefusalCheck {
   private void removeRefusal(Refusal refusal) {
     for (TransferKey key : refusal.submission().listKeys()) {
       refusalsById.computeIfPresent(
-          key, (ignored, refusals) -> refusals.remove(refusal) && refusals.isEmpty() ? null : refusals);
+          key,
+          (ignored, refusals) -> refusals.remove(refusal) && refusals.isEmpty() ? null : refusals);
     }
   }
 
@@ -249,7 +250,10 @@ public final class RefusalCheck {
             .toList();
     absenceBasis
         .readCoverage(
-            bank, coverage -> (!isExpired || absenceBasis.coversLatestMove(coverage, bank, session)) && batch.stream().allMatch(refusal -> isCovered(refusal, coverage)))
+            bank,
+            coverage ->
+                (!isExpired || absenceBasis.coversLatestMove(coverage, bank, session))
+                    && batch.stream().allMatch(refusal -> isCovered(refusal, coverage)))
         // The look-up reports why the bank cannot read.
         .exceptionally(failure -> AbsenceBasis.Coverage.NONE)
         .thenCompose(coverage -> lookUpBatch(session, batch, coverage))
@@ -291,7 +295,7 @@ public final class RefusalCheck {
                 .max()
                 .orElse(0);
     AbsenceBasis.Scope scope =
- absenceBasis.createScope(bank, session, trustedState.getState().networkEpoch());
+        absenceBasis.createScope(bank, session, trustedState.getState().networkEpoch());
     SubmissionIndex index = new SubmissionIndex(bank.getBankId(), submissions, follower);
     TransferLookup lookup =
         new TransferLookup(
@@ -313,8 +317,7 @@ public final class RefusalCheck {
                       submission.markResubmission();
                       sentIds.recordForeignIds(List.of(submission));
                     } else if (beforeMillis > 1 && index.isAbsent(submission)) {
-                      sentIds.recordAbsence(
-                          submission, beforeMillis, scope);
+                      sentIds.recordAbsence(submission, beforeMillis, scope);
                     }
                   });
               Callbacks.runForEach(

@@ -1,12 +1,10 @@
 package io.kestrel.client.internal.submission;
 
-import java.util.function.Predicate;
-import java.util.concurrent.CompletableFuture;
-import io.kestrel.client.internal.session.ClusterSession;
 import io.kestrel.client.internal.callback.Callbacks;
 import io.kestrel.client.internal.lookup.TransferLookup;
 import io.kestrel.client.internal.read.ReadBasis;
 import io.kestrel.client.internal.session.CallContext;
+import io.kestrel.client.internal.session.ClusterSession;
 import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.api.ErrorCode;
@@ -20,7 +18,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +51,8 @@ public final class RequestResolver {
       TrustedState trustedState,
       SentIdRecorder sentIds,
       RefusalCheck refusals,
-      PaymentFollower follower, AbsenceBasis absenceBasis) {
+      PaymentFollower follower,
+      AbsenceBasis absenceBasis) {
     this.scheduler = scheduler;
     this.trustedState = trustedState;
     this.sentIds = sentIds;
@@ -159,8 +160,7 @@ public final class RequestResolver {
         request.listOpenSubmissions().stream().filter(index::isAbsent).toList();
     request.removeSubmissions(Set.copyOf(absent));
     for (Submission submission : absent) {
-      sentIds.recordAbsence(
-          submission, beforeMillis, scope);
+      sentIds.recordAbsence(submission, beforeMillis, scope);
       refusals.refuseSubmission(submission, request.explainAbsence());
     }
     request.finishIfComplete();

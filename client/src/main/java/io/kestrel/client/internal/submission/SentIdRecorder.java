@@ -1,6 +1,5 @@
 package io.kestrel.client.internal.submission;
 
-import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.client.internal.session.CallFailedException;
 import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.state.ClientState;
@@ -10,6 +9,7 @@ import io.kestrel.client.state.SentIds;
 import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.runtime.Scheduler;
+import io.kestrel.protocol.transfer.RequestHeader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -155,8 +155,7 @@ public final class SentIdRecorder {
   }
 
   /** Completes once a request with {@code submissions} and {@code header} may be sent. */
-  CompletableFuture<Void> recordSending(
-      List<Submission> submissions, RequestHeader header) {
+  CompletableFuture<Void> recordSending(List<Submission> submissions, RequestHeader header) {
     if (unsyncedCount >= MAX_UNSYNCED_COUNT) {
       return CompletableFuture.failedFuture(
           new IOException(unsyncedCount + " earlier transfers await a sync of the store"));
@@ -190,7 +189,8 @@ public final class SentIdRecorder {
     int networkEpoch = trustedState.getState().networkEpoch();
     CompletableFuture<Void> epochWrite =
         CompletableFuture.allOf(
-            sentIds.recordNetworkEpoch(networkEpoch), sentIds.recordHome(bankId, clusterId, header.getHomeGeneration()));
+            sentIds.recordNetworkEpoch(networkEpoch),
+            sentIds.recordHome(bankId, clusterId, header.getHomeGeneration()));
     if (areIdsInState) {
       trustedState.addHomeKey(sentIds.computeHomeKey(bankId, clusterId));
     }
@@ -228,7 +228,12 @@ public final class SentIdRecorder {
       awaitSync(
           CompletableFuture.allOf(
               sentIds.recordHome(submission.getBankId(), scope.clusterId(), scope.homeGeneration()),
-              sentIds.recordAbsent(submission.getBankId(), id, beforeMillis, scope.networkEpoch(), scope.homeGeneration())));
+              sentIds.recordAbsent(
+                  submission.getBankId(),
+                  id,
+                  beforeMillis,
+                  scope.networkEpoch(),
+                  scope.homeGeneration())));
     }
   }
 
