@@ -163,15 +163,9 @@ public final class BankClient extends AccountReader {
    */
   public CompletableFuture<Outcome> submitWhile(Transfer transfer, BooleanSupplier sendCondition) {
     requireSubmittable(requireNonNull(transfer, "transfer"));
-    return core.getSubmitter()
-        .submitWhile(
-            bank,
-            transfer,
-            keyPolicy,
-            resendCheck,
-            computeDeadlineNanos(),
-            requireNonNull(sendCondition, "sendCondition"),
-            openCall);
+    requireNonNull(sendCondition, "sendCondition");
+    return core.getAddedIdLinker().submitLinked(getBankId(), transfer, keyPolicy, (linked, policy) -> core.getSubmitter()
+        .submitWhile(bank, linked, policy, resendCheck, computeDeadlineNanos(), sendCondition, openCall));
   }
 
   /**
@@ -205,8 +199,8 @@ public final class BankClient extends AccountReader {
    */
   public CompletableFuture<Outcome> cancelTransfer(Transfer transfer) {
     requireUnreservedKeys(transfer);
-    return core.getSubmitter()
-        .cancel(bank, transfer, keyPolicy, resendCheck, computeDeadlineNanos(), openCall);
+    return core.getAddedIdLinker().submitLinked(getBankId(), transfer, keyPolicy, (linked, policy) -> core.getSubmitter()
+        .cancel(bank, linked, policy, resendCheck, computeDeadlineNanos(), openCall));
   }
 
   /** Reads the bank's migration and key policy. */
@@ -238,6 +232,25 @@ public final class BankClient extends AccountReader {
     try (BankCall call = beginCall(List.of())) {
       return call.getClient().migrateIfNeeded(keyPolicy);
     }
+  }
+
+  /**
+   * Does the same for a program that has not been told the bank's policy, before its first {@code
+   * TxId}. Fails with {@code NOT_MIGRATED} if {@link #requiresExplicitKeyPolicy}.
+   */
+  public CompletableFuture<Verified<BankIdentity>> setDefaultKeyPolicy(KeyPolicy keyPolicy) {
+    return requiresExplicitKeyPolicy()
+        ? CompletableFuture.failedFuture(
+            createFailure(
+                ErrorCode.NOT_MIGRATED,
+                "bankId=%d has no key policy, and a recovery may have voided its choice; run 'kestrel bank migrate', with --uetr-only if the bank reuses its TxIds"
+                    .formatted(getBankId())))
+        : migrateBank(keyPolicy);
+  }
+
+  /** Returns whether a recovery may have voided the bank's choice of a key policy. */
+  public boolean requiresExplicitKeyPolicy() {
+    return core.getGenesis().suspendsRecoveredBanks();
   }
 
   private CompletableFuture<Verified<BankIdentity>> migrateIfNeeded(KeyPolicy keyPolicy) {
@@ -288,15 +301,8 @@ public final class BankClient extends AccountReader {
 
   private CompletableFuture<Outcome> submitTransfer(Transfer transfer, boolean isResubmission) {
     requireSubmittable(requireNonNull(transfer, "transfer"));
-    return core.getSubmitter()
-        .submit(
-            bank,
-            transfer,
-            keyPolicy,
-            resendCheck,
-            computeDeadlineNanos(),
-            isResubmission,
-            openCall);
+    return core.getAddedIdLinker().submitLinked(getBankId(), transfer, keyPolicy, (linked, policy) -> core.getSubmitter()
+        .submit(bank, linked, policy, resendCheck, computeDeadlineNanos(), isResubmission, openCall));
   }
 
   private static void requireUnreservedKeys(Transfer transfer) {

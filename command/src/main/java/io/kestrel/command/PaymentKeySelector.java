@@ -144,7 +144,7 @@ public final class PaymentKeySelector {
         && identity.keyPolicy() == null
         && identifiers.stream().anyMatch(PaymentIdentifier::hasTransactionId)) {
       // A later choice of another policy would let a resend pay again.
-      identity = awaiter.awaitCall(client.migrateBank(KeyPolicy.UETR_AND_TX_ID)).value();
+      identity = awaiter.awaitCall(client.setDefaultKeyPolicy(KeyPolicy.UETR_AND_TX_ID)).value();
       finalIdentity = identity;
       requireCoverage(client, identity, identifiers);
     }

@@ -30,7 +30,7 @@ public record Bank(
     int homeClusterId,
     int homeGeneration,
     long movedPosition,
-    boolean suspended,
+    Suspension suspension,
     List<BankKey> keys,
     long migrationPosition,
     @Nullable KeyPolicy keyPolicy,
@@ -49,11 +49,23 @@ public record Bank(
         reader.readShort(),
         hasMigration ? reader.readNonNegativeInt("homeGeneration") : 0,
         reader.readLong(),
-        reader.readBoolean(),
+        reader.readEnum(Suspension.values()),
         reader.readList(MAX_KEY_COUNT, BankKey::decode),
         hasMigration ? reader.readLong() : Entry.NO_POSITION,
         hasMigration ? reader.readOptional(source -> source.readEnum(KeyPolicy.values())) : null,
         hasMigration ? reader.readLong() : Entry.NO_POSITION);
+  }
+
+  public boolean suspended() {
+    return suspension != Suspension.NONE;
+  }
+
+  /** Returns why the bank, which must be suspended, cannot submit. */
+  public String describeSuspension() {
+    return suspension == Suspension.BY_RECOVERY
+        ? "bankId=%d is suspended since the recovery; the operators must run 'kestrel recover resume'"
+            .formatted(bankId)
+        : "bankId=%d is suspended; an operator must resume it".formatted(bankId);
   }
 
   /** Returns the key with {@code keyId}, revoked or not, or null. */
@@ -98,7 +110,7 @@ public record Bank(
         homeClusterId,
         homeGeneration,
         movedPosition,
-        suspended,
+        suspension,
         keys,
         isMigrated() ? migrationPosition : position,
         newPolicy,
@@ -112,21 +124,21 @@ public record Bank(
         clusterId,
         generation,
         position,
-        suspended,
+        suspension,
         keys,
         migrationPosition,
         keyPolicy,
         keyPolicyPosition);
   }
 
-  Bank withSuspended(boolean isSuspended) {
+  Bank withSuspension(Suspension newSuspension) {
     return new Bank(
         bankId,
         name,
         homeClusterId,
         homeGeneration,
         movedPosition,
-        isSuspended,
+        newSuspension,
         keys,
         migrationPosition,
         keyPolicy,
@@ -140,7 +152,7 @@ public record Bank(
         homeClusterId,
         homeGeneration,
         movedPosition,
-        suspended,
+        suspension,
         newKeys,
         migrationPosition,
         keyPolicy,
@@ -152,7 +164,7 @@ public record Bank(
     if (formatVersion >= 3) {
       writer.writeInt(homeGeneration);
     }
-    writer.writeLong(movedPosition).writeBoolean(suspended).writeList(keys);
+    writer.writeLong(movedPosition).writeEnum(suspension).writeList(keys);
     if (formatVersion >= 3) {
       writer.writeLong(migrationPosition).writeBoolean(keyPolicy != null);
       if (keyPolicy != null) {

@@ -62,6 +62,10 @@ final class BankTable {
     indexKeys(bank);
   }
 
+  void replaceSuspensions(Suspension current, Suspension replacement) {
+    banks.replaceAll(bank -> bank.suspension() == current ? bank.withSuspension(replacement) : bank);
+  }
+
   /** Replaces all banks; the caller resets {@link #rows} to match. */
   void replaceBanks(List<Bank> newBanks) {
     banks.clear();

@@ -311,6 +311,9 @@ public final class Ledger {
     CertifiedRuns runs = governance.getCertifiedRuns();
     governance = Governance.createFromGenesis(genesis);
     governance.setCertifiedRuns(runs);
+    if (genesis.suspendsRecoveredBanks()) {
+      registry.banks.replaceSuspensions(Suspension.NONE, Suspension.BY_RECOVERY);
+    }
     signing = new SigningContext(signing.scheme(), genesis.getNetworkId());
     finalDecisions = new FinalDecisions(genesis.getRulesVersion());
     lastCommandOrigin = null;

@@ -35,9 +35,11 @@ final class RegistryRules {
     switch (operation) {
       case RegistryOperation.AdmitBank admit -> admitBank(admit);
       case RegistryOperation.SuspendBank(int bankId) ->
-          registry.banks.putBank(requireBank(bankId).withSuspended(true));
+          registry.banks.putBank(requireBank(bankId).withSuspension(Suspension.BY_OPERATORS));
       case RegistryOperation.ResumeBank(int bankId) ->
-          registry.banks.putBank(requireBank(bankId).withSuspended(false));
+          registry.banks.putBank(requireBank(bankId).withSuspension(Suspension.NONE));
+      case RegistryOperation.ResumeRecoveredBanks _ ->
+          registry.banks.replaceSuspensions(Suspension.BY_RECOVERY, Suspension.NONE);
       case RegistryOperation.MoveBank(int bankId, int clusterId) ->
           moveBank(requireBank(bankId), clusterId);
       case RegistryOperation.SetDirectoryEntry entry -> setDirectoryEntry(entry);
@@ -74,7 +76,7 @@ final class RegistryRules {
             admit.homeClusterId(),
             0,
             Entry.NO_POSITION,
-            false,
+            Suspension.NONE,
             List.of(),
             governance.getRules().hasPaymentIdentity() ? position : Entry.NO_POSITION,
             null,

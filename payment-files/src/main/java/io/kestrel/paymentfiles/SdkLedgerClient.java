@@ -104,7 +104,7 @@ class SdkLedgerClient implements LedgerClient {
 
   @Override
   public void chooseKeyPolicy(KeyPolicy policy) {
-    bank.migrateBank(policy).join();
+    bank.setDefaultKeyPolicy(policy).join();
   }
 
   @Override

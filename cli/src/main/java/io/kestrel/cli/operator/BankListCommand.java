@@ -24,8 +24,16 @@ final class BankListCommand extends RegistryListing {
       String name,
       String homeRegion,
       boolean suspended,
+      boolean suspendedByRecovery,
       List<KeyRow> keys,
-      List<LimitRow> limits) {}
+      List<LimitRow> limits) {
+    String formatState() {
+      if (suspendedByRecovery) {
+        return "suspended by the recovery";
+      }
+      return suspended ? "suspended" : "active";
+    }
+  }
 
   @Override
   void printListing(OperatorSession session, ListRegistry.Builder query, OutputOptions output) {
@@ -38,7 +46,7 @@ final class BankListCommand extends RegistryListing {
     Table limits = new Table("BANK", "CURRENCY", "PER TRANSFER", "PER DAY");
     for (BankRow bank : rows) {
       banks.addRow(
-          bank.bankId, bank.name, bank.homeRegion, bank.suspended ? "suspended" : "active");
+          bank.bankId, bank.name, bank.homeRegion, bank.formatState());
       for (KeyRow key : bank.keys) {
         keys.addRow(bank.bankId, key.keyId, key.revoked ? "revoked" : "valid", key.publicKey);
       }
@@ -68,6 +76,6 @@ final class BankListCommand extends RegistryListing {
               Limits.formatLimit(limit.getMaxDailyAmount(), currency)));
     }
     return new BankRow(
-        bank.getBankId(), bank.getName(), bank.getHomeRegion(), bank.getSuspended(), keys, limits);
+        bank.getBankId(), bank.getName(), bank.getHomeRegion(), bank.getSuspended(), bank.getSuspendedByRecovery(), keys, limits);
   }
 }

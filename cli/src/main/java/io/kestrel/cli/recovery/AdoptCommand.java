@@ -154,8 +154,8 @@ final class AdoptCommand implements Callable<Integer> {
     if (profile.bankId() != null) {
       text.append(
           "\n"
-              + "If this bank has run 'kestrel bank migrate', run it again with the same options"
-              + " before any payment.");
+              + "Run 'kestrel bank migrate' before any payment, with --uetr-only if this bank"
+              + " reuses its TxIds.");
     }
     if (!result.region().equals(profile.region())) {
       text.append("\nSet region = \"%s\" in the profile.".formatted(result.region()));

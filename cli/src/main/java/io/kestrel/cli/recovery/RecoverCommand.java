@@ -1,5 +1,6 @@
 package io.kestrel.cli.recovery;
 
+import io.kestrel.cli.operator.ResumeRecoveredBanksCommand;
 import io.kestrel.cli.server.ReplicaOption;
 import io.kestrel.client.Signer;
 import io.kestrel.command.CommandFailure;
@@ -43,7 +44,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "recover",
     description = "Continue the ledger in a new network after the loss of most regions.",
-    subcommands = {ExtractCommand.class, PrepareCommand.class, AdoptCommand.class})
+    subcommands = {ExtractCommand.class, PrepareCommand.class, AdoptCommand.class, ResumeRecoveredBanksCommand.class})
 public final class RecoverCommand {
   private static final String GENESIS_FILE = "genesis.toml";
 
@@ -196,8 +197,11 @@ public final class RecoverCommand {
     }
     output.print(
         prefix,
-        "Installed %d entries in %s. Now start the replica."
-            .formatted(prefix.size(), configuration.dataDirectory()));
+        "Installed %d entries in %s. Now start the replica.%s"
+            .formatted(prefix.size(), configuration.dataDirectory(),
+                genesis.suspendsRecoveredBanks()
+                    ? " All banks are suspended until the operators run 'kestrel recover resume'."
+                    : ""));
   }
 
   private static int countMissingSignatures(Path file, Genesis genesis) {

@@ -554,7 +554,15 @@ class RecoverCommandTest {
         sources);
   }
 
-  static void recoverLedger(EmbeddedNetwork previous, EmbeddedNetwork next, Object... sources)
+  private static void recoverLedger(EmbeddedNetwork previous, EmbeddedNetwork next, Object... sources)
+      throws IOException {
+    startRecoveredNetwork(previous, next, sources);
+    EmbeddedNetwork.runCommand(next.addProfile("recover", "adopt"));
+    EmbeddedNetwork.runCommand(next.addProfile("status", "--wait", "2m"));
+    next.runApprovedCommand("recover", "resume");
+  }
+
+  static void startRecoveredNetwork(EmbeddedNetwork previous, EmbeddedNetwork next, Object... sources)
       throws IOException {
     assertThat(prepareRecovery(previous, next, sources)).returns(0, CommandResult::exitCode);
     Path proposal = next.getFile("recovery/proposal.toml");

@@ -2,6 +2,7 @@ package io.kestrel.cli.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.SoftHsmToken;
 import io.kestrel.cli.training.EmbeddedNetwork;
@@ -26,7 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Banks continue in a network whose recovery has kept some of their entries. */
 @Timeout(600)
@@ -38,6 +38,7 @@ class RecoveredBankTest {
 
   private EmbeddedNetwork next;
   private Path directory;
+  private CommandResult paymentBeforeResumption;
 
   @BeforeAll
   void recoverNetwork(@TempDir Path parent) throws Exception {
@@ -47,8 +48,12 @@ class RecoveredBankTest {
       old.admitBank(1, "bank", "lagos", "--account=1", "--count=2", "--credit-limit=unlimited");
       old.admitBank(2, "other", "lagos", "--account=3", "--count=2", "--credit-limit=unlimited");
       old.admitBank(3, "revoked", "lagos", "--account=5", "--credit-limit=unlimited");
+      old.admitBank(4, "suspended", "lagos", "--account=6", "--credit-limit=unlimited");
+      old.admitBank(5, "sdk", "lagos", "--account=7", "--count=2", "--credit-limit=unlimited");
+      old.runApprovedCommand("bank", "suspend", 4);
       old.runApprovedCommand("bank", "add-key", 3, "--key", old.createKey("replacement"));
       assertSuccess(submitPayment(old, "--tx-id=T1", "--receipt-file=" + getFile("first")));
+      assertSuccess(submitPayment(old, "--tx-id=T2"));
       long size = settleGroup(old, "kept");
       assertThat(
               Polling.waitUntil(
@@ -70,26 +75,33 @@ class RecoveredBankTest {
       assertSuccess(
           submitPayment(
               old, "--tx-id=T1", "--id=" + new UUID(1, 1), "--receipt-file=" + getFile("resend")));
+      assertSuccess(submitPayment(old, "--tx-id=T2", "--id=" + new UUID(1, 2)));
       settleGroup(old, "lost");
       assertSuccess(runAs(old, "other", "bank", "migrate", "--uetr-only"));
+      assertSuccess(runAs(old, "sdk", "bank", "migrate", "--uetr-only"));
+      Files.delete(getFile("sdk.toml.state.uetr-only-5"));
       old.runApprovedCommand("bank", "revoke-key", 3, "--key-id=0");
       NAMES.forEach(old::stopReplica);
 
       next = RecoverCommandTest.createSuccessor(old, directory.resolve("next"));
       try (Stream<Path> files = Files.list(directory)) {
         for (Path file : files.toList()) {
-          if (file.getFileName().toString().matches("(other|revoked)\\.toml.*")) {
+          if (file.getFileName().toString().matches("(other|revoked|sdk)\\.toml.*")) {
             Files.copy(file, next.getFile(file.getFileName().toString()));
           }
         }
       }
-      RecoverCommandTest.recoverLedger(
+      RecoverCommandTest.startRecoveredNetwork(
           old, next, getFile("disk"), "--receipt=" + getFile("kept.receipt"));
     }
-    for (String profile : List.of("bank", "other", "revoked", "operator")) {
+    for (String profile : List.of("bank", "other", "revoked", "sdk", "operator")) {
       assertSuccess(runAs(next, profile, "recover", "adopt"));
     }
     assertSuccess(runAs(next, "operator", "status", "--wait", "2m"));
+    paymentBeforeResumption = submitRevokedPayment();
+    next.runApprovedCommand("bank", "revoke-key", 3, "--key-id=0");
+    next.runApprovedCommand("bank", "suspend", 3);
+    next.runApprovedCommand("recover", "resume");
   }
 
   @AfterAll
@@ -106,36 +118,65 @@ class RecoveredBankTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The new network does not know an ID that only a void entry recorded.",
-      withExceptions = AssertionError.class)
   void retryByAVoidAddedIdAlonePaysNothing() {
     String balanceBefore = readPayeeBalance();
 
     CommandResult retry = submitPayment(next, "--id=" + new UUID(1, 1));
 
+    assertSuccess(retry);
     assertThat(readPayeeBalance()).as("balance after %s", retry).isEqualTo(balanceBefore);
   }
 
   @Test
   @ExpectedToFail(
-      value = "The new network accepts payments before the operators repeat a lost revocation.",
+      value = "Neither the new network nor this state file knows the added ID.",
       withExceptions = AssertionError.class)
-  void keyWhoseRevocationWasLostPaysNothing() {
+  void retryByAVoidAddedIdFromAnotherMachinePaysNothing() throws IOException {
+    Path profile = Files.copy(next.getFile("bank.toml"), next.getFile("standby.toml"));
     String balanceBefore = readPayeeBalance();
 
-    CommandResult payment =
-        runAs(
-            next,
-            "revoked",
-            "transfer",
-            "submit",
-            "--from=5",
-            "--to=2",
-            "--amount=1.00",
-            "--currency=EUR");
+    CommandResult retry =
+        CommandResult.runCommand(
+            "transfer", "submit", "--from=1", "--to=2", "--amount=1.00", "--currency=EUR",
+            "--id=" + new UUID(1, 2), "--profile=" + profile);
 
-    assertThat(readPayeeBalance()).as("balance after %s", payment).isEqualTo(balanceBefore);
+    assertThat(readPayeeBalance()).as("balance after %s", retry).isEqualTo(balanceBefore);
+  }
+
+  @Test
+  void keyWhoseRevocationWasLostPaysNothing() {
+    assertThat(paymentBeforeResumption.exitCode()).isNotZero();
+    assertThat(paymentBeforeResumption.toString()).containsIgnoringCase("suspended");
+    assertThat(runAs(next, "bank", "feed", "--from=0").output()).doesNotContain("7.77");
+  }
+
+  @Test
+  void resumesOnlyTheBanksThatNoCommandHasSuspended() {
+    assertThat(runAs(next, "operator", "bank", "list").output())
+        .containsPattern("1 +bank +lagos +active")
+        .containsPattern("3 +revoked +lagos +suspended\\s")
+        .containsPattern("4 +suspended +lagos +suspended\\s")
+        .doesNotContain("by the recovery");
+  }
+
+  @Test
+  void choosesNoKeyPolicyForABankWhoseChoiceMayBeVoid() {
+    Object[] payment = {
+      "transfer", "submit", "--from=7", "--to=8", "--amount=1.00", "--currency=EUR", "--tx-id=T", "--id=" + new UUID(3, 1)
+    };
+
+    CommandResult refused = runAs(next, "sdk", payment);
+
+    assertThat(refused.exitCode()).isNotZero();
+    assertThat(refused.toString()).contains("kestrel bank migrate");
+    assertThat(runAs(next, "sdk", "bank", "migrate", "--uetr-only").output())
+        .contains("key_policy=uetr_only");
+    assertSuccess(runAs(next, "sdk", payment));
+  }
+
+  private CommandResult submitRevokedPayment() {
+    return runAs(
+        next, "revoked", "transfer", "submit", "--from=5", "--to=2", "--amount=7.77", "--currency=EUR");
   }
 
   @Test

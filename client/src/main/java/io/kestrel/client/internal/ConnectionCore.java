@@ -2,6 +2,8 @@ package io.kestrel.client.internal;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.client.state.StateFile;
+import io.kestrel.client.internal.submission.AddedIdLinker;
 import com.google.protobuf.ByteString;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.ClientSettings;
@@ -83,6 +85,7 @@ public final class ConnectionCore {
   private final Router router;
   private final SentIdRecorder sentIdRecorder;
   private final Submitter submitter;
+  private final AddedIdLinker addedIdLinker;
   private final OpenCalls submittingCalls;
   private final LedgerReads reads;
   private final TransferReads transferReads;
@@ -107,6 +110,10 @@ public final class ConnectionCore {
       ClientRuntime runtime) {
     SigningContext signing = new SigningContext(runtime.signatureScheme(), genesis.getNetworkId());
     this.genesis = genesis;
+    addedIdLinker =
+        new AddedIdLinker(
+            stateStore instanceof StateFile file ? file.openAddedIds(genesis.getRecoveryCount()) : null,
+            runtime.workerExecutor());
     connectionExecutor = runtime.connectionExecutor();
     scheduler = new StoppableScheduler(runtime.scheduler());
     statistics = new StatisticsCollector(runtime.diagnostics());
@@ -217,6 +224,10 @@ public final class ConnectionCore {
 
   public Router getRouter() {
     return router;
+  }
+
+  public AddedIdLinker getAddedIdLinker() {
+    return addedIdLinker;
   }
 
   public Submitter getSubmitter() {

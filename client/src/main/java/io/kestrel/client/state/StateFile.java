@@ -58,6 +58,10 @@ public final class StateFile implements ClientStateStore {
     return sentIds;
   }
 
+  public AddedIdLog openAddedIds(int recoveryCount) {
+    return new AddedIdLog(getSibling(".added-ids"), recoveryCount);
+  }
+
   @Override
   public @Nullable ClientState load() throws IOException {
     byte[] bytes;

@@ -200,7 +200,7 @@ public final class AdmissionPolicy {
           bankId);
     }
     if (bank.suspended()) {
-      return Refusal.create(RefusalCode.BANK_SUSPENDED, "bankId=%d is suspended", bankId);
+      return Refusal.create(RefusalCode.BANK_SUSPENDED, "%s", bank.describeSuspension());
     }
     if (!isLive(request, chainTimeMillis)) {
       return Refusal.create(

@@ -23,6 +23,7 @@ public enum OperationType {
   SET_ACCOUNT_STATE(11, RegistryOperation.SetAccountState::decodeFields, Rules.V4),
   MOVE_BANK(12, RegistryOperation.MoveBank::decodeFields, Rules.V4),
   SET_DIRECTORY_ENTRY(13, RegistryOperation.SetDirectoryEntry::decodeFields, Rules.V4),
+  RESUME_RECOVERED_BANKS(14, reader -> new RegistryOperation.ResumeRecoveredBanks(), Rules.V5),
   SET_OPERATORS(16, SetOperators::decodeFields),
   ACTIVATE_RULES(17, ActivateRules::decodeFields),
   WITHDRAW_COMMAND(18, WithdrawCommand::decodeFields, Rules.V2),

@@ -157,6 +157,17 @@ public sealed interface RegistryOperation extends Operation {
     }
   }
 
+  /** Ends the suspensions that a recovery has imposed, and no others. */
+  record ResumeRecoveredBanks() implements RegistryOperation {
+    @Override
+    public OperationType getType() {
+      return OperationType.RESUME_RECOVERED_BANKS;
+    }
+
+    @Override
+    public void encodeFields(ByteWriter writer) {}
+  }
+
   /** Caps what a bank pays in one currency, per transfer and per UTC day of chain time. */
   record LimitBank(int bankId, String currency, long maxTransferAmount, long maxDailyAmount)
       implements RegistryOperation {

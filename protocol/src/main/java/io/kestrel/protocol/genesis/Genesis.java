@@ -166,6 +166,14 @@ public final class Genesis implements Encodable {
     return recovery;
   }
 
+  /**
+   * Returns whether this network starts with every bank suspended, and gives none a key policy by
+   * default. Void entries may have revoked a key, or chosen another policy.
+   */
+  public boolean suspendsRecoveredBanks() {
+    return recovery != null && getRulesVersion() >= Rules.V5;
+  }
+
   public int getRecoveryCount() {
     return listLineage().size() - 1;
   }

@@ -69,7 +69,7 @@ public final class LedgerLookups {
     return wrongRegion == null && requireBank(ledger, bankId).suspended()
         ? Failures.create(
             ErrorCode.BANK_SUSPENDED,
-            "bankId=%d is suspended; an operator must resume it".formatted(bankId))
+            requireBank(ledger, bankId).describeSuspension())
         : wrongRegion;
   }
 }

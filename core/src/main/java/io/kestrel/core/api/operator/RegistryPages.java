@@ -1,5 +1,6 @@
 package io.kestrel.core.api.operator;
 
+import io.kestrel.ledger.Suspension;
 import io.kestrel.ledger.Account;
 import io.kestrel.ledger.Bank;
 import io.kestrel.ledger.BankKey;
@@ -100,7 +101,8 @@ final class RegistryPages {
             .setBankId(bank.bankId())
             .setName(bank.name())
             .setHomeRegion(view.getRegionName(bank.homeClusterId()))
-            .setSuspended(bank.suspended());
+            .setSuspended(bank.suspended())
+.setSuspendedByRecovery(bank.suspension() == Suspension.BY_RECOVERY);
     for (BankKey key : bank.keys()) {
       description.addKeys(
           RegisteredBank.Key.newBuilder()

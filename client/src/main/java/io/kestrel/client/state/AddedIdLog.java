@@ -1,0 +1,84 @@
+package io.kestrel.client.state;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.protocol.file.DurableDirectories;
+import io.kestrel.protocol.transfer.TransferKey;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The IDs that resends have added to earlier payments, in a file that several processes append to.
+ * A recovery can keep such a payment and void the resend's entry. Each line has a recovery count, a
+ * bank ID, the added ID and the ID of the payment's first entry. Thread-safe.
+ */
+public final class AddedIdLog {
+  private static final String UUID_PATTERN = "([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})";
+  private static final Pattern LINE =
+      Pattern.compile("([0-9]{1,2}) ([0-9]{1,10}) " + UUID_PATTERN + " " + UUID_PATTERN);
+
+  private static final int MAX_APPEND_BYTES = 8000;
+
+  private final Path file;
+  private final int recoveryCount;
+  private final Queue<String> pendingLines = new ConcurrentLinkedQueue<>();
+
+  AddedIdLog(Path file, int recoveryCount) {
+    this.file = file;
+    this.recoveryCount = recoveryCount;
+  }
+
+  /** Returns the ID of the first entry for each key that was added before the last recovery. */
+  public Map<TransferKey, UUID> readEarlierLinks() throws IOException {
+    Map<TransferKey, UUID> firstIdsByKey = new HashMap<>();
+    if (recoveryCount > 0 && Files.exists(file)) {
+      try (BufferedReader reader = Files.newBufferedReader(file, ISO_8859_1)) {
+        for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+          Matcher fields = LINE.matcher(line);
+          // An interrupted append leaves a partial line, whose outcome was not reported.
+          if (fields.matches() && Integer.parseInt(fields.group(1)) < recoveryCount) {
+            firstIdsByKey.put(
+                TransferKey.create(
+                    Integer.parseInt(fields.group(2)), UUID.fromString(fields.group(3))),
+                UUID.fromString(fields.group(4)));
+          }
+        }
+      }
+    }
+    return firstIdsByKey;
+  }
+
+  /** Queues a line for {@link #flushLinks}. */
+  public void addLink(int bankId, UUID addedId, UUID firstId) {
+    pendingLines.add(recoveryCount + " " + bankId + " " + addedId + " " + firstId);
+  }
+
+  /** Returns once the queued lines are durable. Concurrent calls share a sync. */
+  public synchronized void flushLinks() throws IOException {
+    while (!pendingLines.isEmpty()) {
+      StringBuilder text = new StringBuilder("\n");
+      // A larger text would take several writes, between which another process can append.
+      while (text.length() < MAX_APPEND_BYTES && !pendingLines.isEmpty()) {
+        text.append(pendingLines.remove()).append('\n');
+      }
+      Files.writeString(
+          file,
+          text,
+          StandardOpenOption.CREATE,
+          StandardOpenOption.APPEND,
+          StandardOpenOption.DSYNC);
+      DurableDirectories.syncDirectory(requireNonNull(file.getParent()));
+    }
+  }
+}
