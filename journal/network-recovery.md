@@ -43,8 +43,7 @@ The price is that a program which passes none stops at the first void position u
 
 **Not done.**
 
-- A surviving coordinator can hold a cut without the acceptances that commit it. That cut is kept only if a receipt proves it.
-  Keeping it always was rejected: a later term in the lost regions may have ordered other entries there, whose receipts would then count as kept.
+- A surviving coordinator's cut without its acceptances was dropped, until [a later fix](bugs/uncommitted-cut-dropped.md).
 - The check that the old network has stopped cannot see a majority that is cut off from the operators.
 
 ## Duration

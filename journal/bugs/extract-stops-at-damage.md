@@ -11,8 +11,11 @@
 
 The entries of the last, incomplete request are kept too, in `incomplete-request/`. A disk that has dropped that segment needs them.
 
-**What remains.** An archive that lacks only its last objects looks like an older one.
+**Second fix.** An archive that lacked only its last objects looked like an older one. Each upload now writes its catalog, also in a directory, and `extract` names the segments that a catalog lists and the store lacks.
+It does the same if the archive of a recovered network ends before that recovery's entries, whose output `inspect` used to reject.
 
-**Cost.** An object that a liar or an abandoned upload left beyond the end needs `--accept-loss`.
+A store that has lost the catalog too is an older archive, byte for byte, and so is a directory of 0.4.0. But a range is archived only after a later entry has certified its ID runs. So every archive is evidence of later entries, and `prepare` stops unless a source goes beyond it.
+
+**Cost.** An object that a liar or an abandoned upload left beyond the end needs `--accept-loss`, as does a recovery from archives alone. A directory has one more small object per range.
 
 **Test.** `DamagedArchiveRecoveryTest`, `S3ObjectStoreTest.listsAnObjectUnderADeleteMarker`.

@@ -1,11 +1,13 @@
-# An archived object with another root stops offline commands
+# An archived object with another root stopped offline commands
 
 **Found by** reading the code, after [the fix for damaged objects](damaged-object-stops-offline-commands.md).
 
-**Symptom.** `backup create`, `audit`, `ledger export` and `recover` fail at an object that is consistent but has another root, although another archive has the right one. Only a store that is not write-once can hold one.
+**Symptom.** `backup create`, `audit`, `ledger export` and `recover` failed at an object that was consistent but had another root, although another archive had the right one. Only a store that is not write-once can hold one.
 
-**Cause.** `WholeEntriesDirectory.openArchivedSegment` chooses the archive without an expected root. The caller finds the mismatch, and cannot turn to another copy.
+**Cause.** `WholeEntriesDirectory.openArchivedSegment` chose the archive without an expected root. The caller found the mismatch, and could not turn to another copy.
 
-**Open.** No fix was tried.
+**Fix.** A replica keeps the root of each segment that it drops in its file `nodes`. The commands prefer the object with that root. If none has it, they take an intact one, since the caller verifies it anyway.
 
-**Test.** None, and it has not been reproduced. The only set-up with two archives for these commands is in `ArchiveCommandTest`, which needs 1,100,000 transfers.
+**Cost.** One read of `nodes` if there are several archives.
+
+**Test.** `ArchiveCommandTest.archivesToADirectory`.

@@ -57,7 +57,7 @@ final class AuditFailure extends RuntimeException {
           .append(" at position=%d: %s".formatted(finding.position(), finding.reason()));
     }
     if (findings.size() >= KeyFindings.MAX_FINDING_COUNT) {
-      message.append("\nLater findings on keys are omitted.");
+      message.append("\nFurther findings on keys are omitted.");
     }
     if (checkedSize != null) {
       message.append("\nThe entries passed every other check, up to size=" + checkedSize + ".");

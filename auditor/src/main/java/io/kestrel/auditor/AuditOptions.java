@@ -46,6 +46,7 @@ public final class AuditOptions {
   AuditReport auditLedger(
       LedgerSource source,
       @Nullable Path stateDirectory,
+      boolean allowsKeyFindings,
       OutputOptions output,
       FinalCheck finalCheck)
       throws IOException {
@@ -57,6 +58,9 @@ public final class AuditOptions {
                 : AuditDirectory.openPersistent(stateDirectory);
         LedgerAuditor auditor =
             new LedgerAuditor(source.getGenesis(), trusted, directory, temporaryDirectory)) {
+      if (allowsKeyFindings) {
+        auditor.allowKeyFindings();
+      }
       AuditReport report;
       try (ProgressBar progress = output.startProgressBar("audit")) {
         report = auditor.auditSource(source, progress);

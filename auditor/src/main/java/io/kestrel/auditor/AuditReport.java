@@ -15,9 +15,10 @@ import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.annotation.JsonSerialize;
 
 /**
- * The result of an audit that found nothing.
+ * The result of an audit that has passed.
  *
  * @param currencies in alphabetical order
+ * @param keyFindings empty unless the caller has allowed them
  * @param resumed null if the audit began at position 0
  */
 record AuditReport(
@@ -27,6 +28,7 @@ record AuditReport(
     long bankSignatureCount,
     int matchedCheckpointCount,
     List<CurrencyTotal> currencies,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Finding> keyFindings,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ResumedAudit resumed) {
   /**
    * The balances of one currency.

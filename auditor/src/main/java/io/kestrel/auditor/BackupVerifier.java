@@ -24,7 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Checks that a backup restores a correct replica. */
 public final class BackupVerifier {
   /** A valid backup, of which {@code skipped} was not read. */
-  public record VerifiedBackup(Backup backup, BackupPrefix skipped) {}
+  public record VerifiedBackup(Backup backup, BackupPrefix skipped, List<Finding> keyFindings) {}
 
   private final Backup backup;
   private final Hash networkId;
@@ -58,13 +58,14 @@ public final class BackupVerifier {
     BackupVerifier verifier =
         new BackupVerifier(backup, genesis.getNetworkId(), requiresAllProofs, output);
     try {
+      // A backup must restore what the network has certified, even if that repeats a key.
       AuditReport report =
-          audit.auditLedger(DirectorySource.open(genesis, backup), output, verifier::checkSnapshot);
+          audit.auditLedger(DirectorySource.open(genesis, backup), backup.hasCertificate(), output, verifier::checkSnapshot);
       return new VerifiedBackup(
           backup,
           new BackupPrefix(
               report.resumed() == null ? 0 : report.resumed().firstReadPosition(),
-              verifier.previouslyProved));
+              verifier.previouslyProved), report.keyFindings());
     } catch (AuditFailure failure) {
       throw new CommandFailure(
           failure.getMessage()

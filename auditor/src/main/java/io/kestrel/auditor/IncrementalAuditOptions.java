@@ -20,8 +20,8 @@ public final class IncrementalAuditOptions {
   private @Nullable Path stateDirectory;
 
   AuditReport auditLedger(
-      LedgerSource source, OutputOptions output, AuditOptions.FinalCheck finalCheck)
+      LedgerSource source, boolean allowsKeyFindings, OutputOptions output, AuditOptions.FinalCheck finalCheck)
       throws IOException {
-    return audit.auditLedger(source, stateDirectory, output, finalCheck);
+    return audit.auditLedger(source, stateDirectory, allowsKeyFindings, output, finalCheck);
   }
 }

@@ -6,7 +6,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /**
- * The earliest entries that record a key twice, or name one that no entry records. The replay does
+ * The earliest entries, and the last one, that record a key twice, or name one that no entry records. The replay does
  * not depend on keys, so an audit goes on after them. Thread-safe.
  */
 final class KeyFindings {
@@ -18,7 +18,7 @@ final class KeyFindings {
   synchronized void addFinding(Finding finding) {
     findings.add(finding);
     if (findings.size() > MAX_FINDING_COUNT) {
-      findings.removeLast();
+      findings.remove(findings.lower(findings.last()));
     }
   }
 

@@ -77,6 +77,7 @@ final class LedgerAuditor implements AutoCloseable {
   private List<RecordedRequest> chunkRequests = new ArrayList<>();
   private long size;
   private long requestCount;
+  private boolean allowsKeyFindings;
 
   /** Prepares to audit a ledger that must have each of {@code checkpoints} as a prefix. */
   LedgerAuditor(
@@ -194,6 +195,11 @@ final class LedgerAuditor implements AutoCloseable {
     return replayer.getLedger();
   }
 
+  /** Lets an audit with only findings on keys return them in its report. */
+  void allowKeyFindings() {
+    allowsKeyFindings = true;
+  }
+
   /** Completes the audit, or throws {@link AuditFailure}. */
   AuditReport finish() {
     if (size < previous.head().size()) {
@@ -217,7 +223,7 @@ final class LedgerAuditor implements AutoCloseable {
       throw new AuditFailure(findings, /* checkedSize= */ null);
     }
     List<AuditReport.CurrencyTotal> totals = sumBalances();
-    if (!findings.isEmpty()) {
+    if (!findings.isEmpty() && !allowsKeyFindings) {
       throw new AuditFailure(findings, size);
     }
     Map<String, Long> countByKind = new LinkedHashMap<>();
@@ -231,6 +237,7 @@ final class LedgerAuditor implements AutoCloseable {
         requestCount,
         checkpointCount,
         totals,
+        findings,
         ResumedAudit.fromState(previous));
   }
 

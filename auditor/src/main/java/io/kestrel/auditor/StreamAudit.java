@@ -19,9 +19,10 @@ public final class StreamAudit {
    * Audits from the genesis what {@code scanner} passes to its argument.
    *
    * @param listener receives each entry, and the state after it
-   * @throws VerificationException with the first finding
+   * @return the findings on keys
+   * @throws VerificationException with the first other finding
    */
-  public static void auditEntries(
+  public static List<Finding> auditEntries(
       Genesis genesis,
       long entryCount,
       Consumer<Consumer<byte[]>> scanner,
@@ -57,8 +58,7 @@ public final class StreamAudit {
           }
         };
     try {
-      var _ =
-          options.auditLedger(source, /* stateDirectory= */ null, output, (_, _, proved) -> proved);
+      return options.auditLedger(source, /* stateDirectory= */ null, /* allowsKeyFindings= */ true, output, (_, _, proved) -> proved).keyFindings();
     } catch (AuditFailure failure) {
       throw new VerificationException(String.valueOf(failure.getMessage()));
     }

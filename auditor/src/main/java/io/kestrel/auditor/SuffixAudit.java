@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The caller passes the suffix to {@link #addEntry}, then each earlier entry to {@link
  * #compareEarlierEntry}, and then calls {@link #finishAudit}. Each throws {@link
- * VerificationException}.
+ * VerificationException}, except for a finding on keys.
  */
 public final class SuffixAudit {
   private record RecordedReturn(
@@ -45,6 +45,7 @@ public final class SuffixAudit {
   private final SigningContext signing;
   private final EntryReplayer replayer;
   private final long firstPosition;
+  private final KeyFindings keyFindings = new KeyFindings();
   private final List<byte[]> entries = new ArrayList<>();
   private final List<RecordedRequest> requests = new ArrayList<>();
   private final List<RecordedReturn> returns = new ArrayList<>();
@@ -89,9 +90,9 @@ public final class SuffixAudit {
       requireKey(previousKey, position);
     }
     for (TransferKey key : EntryKeys.listKeys(bytes)) {
-      Long recordedPosition = positionsByKey.put(key, position);
+      Long recordedPosition = positionsByKey.putIfAbsent(key, position);
       if (recordedPosition != null) {
-        throw createFailure(DuplicateFinder.createFinding(position, recordedPosition));
+        keyFindings.addFinding(DuplicateFinder.createFinding(position, recordedPosition));
       }
     }
   }
@@ -101,7 +102,7 @@ public final class SuffixAudit {
     for (TransferKey key : EntryKeys.listKeys(bytes)) {
       Long laterPosition = positionsByKey.get(key);
       if (laterPosition != null) {
-        throw createFailure(DuplicateFinder.createFinding(laterPosition, position));
+        keyFindings.addFinding(DuplicateFinder.createFinding(laterPosition, position));
       }
       if (requiredKeys.containsKey(key)) {
         earlierPositionsByKey.put(key, position);
@@ -113,7 +114,8 @@ public final class SuffixAudit {
     }
   }
 
-  public void finishAudit() {
+  /** Returns the findings on keys. */
+  public List<Finding> finishAudit() {
     if (replayer.isInsideRequest()) {
       throw createFailure(
           new Finding(firstPosition + entries.size(), "the ledger ends inside a request"));
@@ -129,11 +131,12 @@ public final class SuffixAudit {
     requiredKeys.forEach(
         (key, position) -> {
           if (!earlierPositionsByKey.containsKey(key)) {
-            throw createFailure(
+            keyFindings.addFinding(
                 new Finding(position, "no earlier entry records the key that it refers to"));
           }
         });
     returns.forEach(this::checkReturn);
+    return keyFindings.listFindings();
   }
 
   private Entry replayEntry(long position, byte[] bytes) {
@@ -154,6 +157,9 @@ public final class SuffixAudit {
     TransferKey key = recorded.previousKey();
     Long previousPosition =
         key == null ? null : positionsByKey.getOrDefault(key, earlierPositionsByKey.get(key));
+    if (key != null && previousPosition == null) {
+      throw createFailure(new Finding(recorded.position(), "no entry records the previous return"));
+    }
     String mismatch =
         recorded.originalPosition() >= recorded.position()
             ? "originalPosition=%d, expected an earlier entry"

@@ -2,6 +2,8 @@ package io.kestrel.auditor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.command.RegistryOperation.ResumeBank;
+import io.kestrel.protocol.command.RegistryOperation.SuspendBank;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.storage.entries.IntactBlockScanner;
 import io.kestrel.storage.entries.SealedSegmentWriter;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Recovers from archives of three segments. */
 class DamagedArchiveRecoveryTest {
   private static final int SEGMENT_COUNT = 3;
+  private static final int COMMAND_POSITION = 150_001;
   private static final List<byte[]> OBJECTS = new ArrayList<>();
 
   @TempDir private static Path genesisDirectory;
@@ -34,6 +37,9 @@ class DamagedArchiveRecoveryTest {
     while (ledger.entries.size() <= SEGMENT_COUNT << SegmentLayout.DEFAULT.segmentLevel()) {
       lastRequestEnd = ledger.entries.size();
       ledger.addTransfers(1000);
+      if (ledger.entries.size() == COMMAND_POSITION) {
+        ledger.addCommand(new SuspendBank(1), new ResumeBank(1));
+      }
     }
     for (int index = 0; index < SEGMENT_COUNT; index++) {
       ByteArrayOutputStream object = new ByteArrayOutputStream();
@@ -57,7 +63,23 @@ class DamagedArchiveRecoveryTest {
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.errorOutput()).contains("segment-1");
     assertThat(runRecover("inspect", archive + ".extracted").output())
-        .contains("shows entries up to size=196608");
+        .contains("shows entries up to size=196608")
+        .containsPattern("Void, to be repeated: .*SuspendBank.*, at position " + COMMAND_POSITION);
+  }
+
+  @Test
+  void namesTheLastObjectsThatACatalogLists() throws IOException {
+    Path archive = writeArchive("archive");
+    Files.delete(archive.resolve("segment-1.name"));
+    Files.delete(archive.resolve("segment-2.name"));
+    Files.writeString(archive.resolve("catalog.name"), "segment-0 \nsegment-1 \nsegment-2 \n");
+
+    CommandResult result = extractArchive(archive);
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.errorOutput()).contains("segment-1 to segment-2 is missing");
+    assertThat(runRecover("inspect", archive + ".extracted").output())
+        .contains("an archive of 196608 entries");
   }
 
   @Test
@@ -89,10 +111,11 @@ class DamagedArchiveRecoveryTest {
     assertThat(extractArchive(archive).exitCode()).isZero();
 
     assertThat(runRecover("inspect", archive + ".extracted").output())
-        .contains("Lost")
-        .doesNotContain("Warning");
+        .contains("Lost", "an archive of 131072 entries")
+        .doesNotContain("shows entries");
     assertThat(runRecover("inspect", archive + ".extracted", entries.getParent()).output())
-        .contains("any entry from position %d on".formatted(lastRequestEnd));
+        .contains("any entry from position %d on".formatted(lastRequestEnd))
+        .doesNotContain("an archive of");
   }
 
   private Path writeArchive(String name) throws IOException {

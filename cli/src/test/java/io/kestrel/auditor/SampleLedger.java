@@ -1,5 +1,10 @@
 package io.kestrel.auditor;
 
+import io.kestrel.protocol.merkle.MerkleProof;
+import io.kestrel.core.sync.snapshot.SnapshotCertificate;
+import io.kestrel.protocol.receipt.Certified;
+import io.kestrel.protocol.receipt.Checkpoint;
+import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.store.EntryStore;
@@ -162,26 +167,56 @@ final class SampleLedger {
   /** Appends a certification of {@code run} by two voters, unless execution drops it. */
   void certifyRun(IdRun run) {
     IdRunStatement statement = new IdRunStatement(0, 0, List.of(run));
-    List<VoterSignature> signatures =
-        IntStream.range(0, 2)
-            .mapToObj(
-                index ->
-                    new VoterSignature(
-                        index,
-                        signing.sign(
-                            network.getEpochKeys("lagos-" + index).getFirst(),
-                            Domain.ID_RUN_STATEMENT,
-                            statement)))
-            .toList();
+    SignatureSet signatures = signByTwoVoters(Domain.ID_RUN_STATEMENT, statement);
     Member member = ledger.listMembers(0).getFirst();
     Command command =
         new Command(
             new Scope.ReplicaScope(0, member.identityKey()),
             0,
-            List.of(new ReplicaOperation.CertifyIdRuns(statement, new SignatureSet(signatures))));
+            List.of(new ReplicaOperation.CertifyIdRuns(statement, signatures)));
     executeCommand(
         SignedCommand.createSigned(
             signing, command, List.of(network.getIdentityKey(member.name()))));
+  }
+
+  void addCommand(Operation... operations) {
+    long sequence = ledger.findOperatorState(Scope.NETWORK).nextSequence();
+    executeCommand(
+        network
+            .createCommandSigner(genesis)
+            .signCommand(new Command(Scope.NETWORK, sequence, List.of(operations))));
+  }
+
+  /** Writes a backup of all entries, with a checkpoint of two voters if {@code isCertified}. */
+  void writeBackup(Path directory, boolean isCertified) throws IOException {
+    try (FileStorage storage = FileStorage.open(directory, Runnable::run, Assertions::fail)) {
+      EntryStore store = storage.getStorage().entries();
+      store.reset(new MerkleFrontier());
+      entries.forEach(entry -> store.append(entry, 0, entry.length));
+      MerkleFrontier frontier = store.copyFrontier();
+      Snapshot snapshot =
+          Snapshot.createWithoutChains(timestampMillis, frontier, ledger.captureSnapshot());
+      storage.getStorage().snapshots().write(snapshot.sequence(), snapshot.toBytes());
+      if (isCertified) {
+        Checkpoint checkpoint = new Checkpoint(0, 0, frontier.getSize(), frontier.getRoot());
+        storage.getStorage().snapshots().writeCertificate(
+            snapshot.sequence(),
+            new SnapshotCertificate(
+                new Certified<>(checkpoint, signByTwoVoters(Domain.CHECKPOINT, checkpoint)),
+                List.of(), MerkleProof.EMPTY));
+      }
+    }
+  }
+
+  private SignatureSet signByTwoVoters(Domain domain, Encodable statement) {
+    return new SignatureSet(
+        IntStream.range(0, 2)
+            .mapToObj(
+                index ->
+                    new VoterSignature(
+                        index,
+                        signing.sign(network.getEpochKeys("lagos-" + index).getFirst(), domain, statement)))
+            .toList());
   }
 
   /** Returns an action that restores the current entries and state. */

@@ -34,7 +34,10 @@ final class SuffixAudits {
     for (int position = 0; position < trustedSize; position++) {
       audit.compareEarlierEntry(position, sample.entries.get(position));
     }
-    audit.finishAudit();
+    List<Finding> keyFindings = audit.finishAudit();
+    if (!keyFindings.isEmpty()) {
+      throw new VerificationException(keyFindings.toString());
+    }
   }
 
   /** Checks that the audit fails, with all entries below {@code position} trusted and with none. */

@@ -1,5 +1,6 @@
 package io.kestrel.ledger;
 
+import io.kestrel.protocol.genesis.Recovery;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.batch.Payload;
@@ -83,7 +84,7 @@ public final class EntryReplayer {
   }
 
   /**
-   * Continues from a trusted state after a cut of the network of {@code genesis}.
+   * Continues from a trusted state after a cut of the network of {@code genesis}, or of one that it continues.
    *
    * @param timestampByClusterId the time of each chain's last executed batch
    */
@@ -93,11 +94,24 @@ public final class EntryReplayer {
       LedgerSnapshot state,
       long networkTimeMillis,
       Map<Integer, Long> timestampByClusterId) {
-    EntryReplayer replayer = new EntryReplayer(List.of(genesis), scheme);
+    List<Genesis> lineage = genesis.listLineage();
+    int index = lineage.size() - 1;
+    while (index > 0 && precedesRecovery(state, lineage.get(index))) {
+      index--;
+    }
+    EntryReplayer replayer = new EntryReplayer(lineage.subList(index, lineage.size()), scheme);
     replayer.ledger.restore(state);
     replayer.networkTimeMillis = networkTimeMillis;
     replayer.timestampByClusterId.putAll(timestampByClusterId);
+    replayer.applyDueRecoveries();
     return replayer;
+  }
+
+  private static boolean precedesRecovery(LedgerSnapshot state, Genesis genesis) {
+    Recovery recovery = Objects.requireNonNull(genesis.findRecovery());
+    return state.getSize() < recovery.prefix().size()
+        || (state.getSize() == recovery.prefix().size()
+            && state.computeRecoveryHash().equals(recovery.stateHash()));
   }
 
   private void restoreState(ByteReader reader) {

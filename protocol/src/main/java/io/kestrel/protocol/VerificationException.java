@@ -1,7 +1,7 @@
 package io.kestrel.protocol;
 
 /** An invalid signature, certificate or proof. The message gives the reason. */
-public final class VerificationException extends RuntimeException {
+public class VerificationException extends RuntimeException {
   public VerificationException(String message) {
     super(message);
   }

@@ -2,6 +2,11 @@ package io.kestrel.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.storage.disk.BadSectorDirectory;
+import io.kestrel.protocol.genesis.Recovery;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.io.IOException;
 import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.ledger.EntryReplayer;
@@ -36,6 +41,9 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class ArchiveExtraction {
   /** Holds the last segment, whose last entries lack the rest of their request. */
   static final String REMAINDER_DIRECTORY = "incomplete-request";
+
+  /** Holds the archive's size in decimal. Each archived range is followed by its record's entry. */
+  private static final String END_FILE = "archive-end";
 
   private static final int COPY_CHUNK_BYTES = 1 << 20;
 
@@ -90,10 +98,13 @@ public final class ArchiveExtraction {
    * first gap on become segment files beyond the backup's snapshot, for a recovery to join with
    * other sources.
    */
-  public List<String> writeBackup(Path target) {
+  public List<String> writeBackup(Path target) throws IOException {
     FileSystemDirectory root = FileSystemDirectory.create(target);
     new DataLabel(genesis.getNetworkId(), null, null).writeTo(root);
     Snapshot snapshot = writePrefix(root);
+    long segmentCount = countExpectedSegments();
+    Files.writeString(
+        target.resolve(END_FILE), Long.toString(segmentCount << scanner.layout().segmentLevel()));
     long firstGapIndex = frontier.getSize() >>> scanner.layout().segmentLevel();
     // Without a gap, only the start of a request follows the snapshot. A disk may have its end.
     List<String> gaps =
@@ -103,21 +114,44 @@ public final class ArchiveExtraction {
                 namesByIndex.ceilingKey(firstGapIndex) == null
                     ? REMAINDER_DIRECTORY
                     : DirectoryStorage.ENTRIES_DIRECTORY));
+    addMissingSegments(namesByIndex.lastKey() + 1, segmentCount, gaps);
+    Recovery recovery = genesis.findRecovery();
+    if (recovery != null
+        && segmentCount << scanner.layout().segmentLevel() < recovery.prefix().size()) {
+      gaps.add(
+          "it ends before the %d entries of the network's recovery, which the output of 'kestrel recover prepare' has in ledger/"
+              .formatted(recovery.prefix().size()));
+    }
     new FileSnapshotStore(root.openSubdirectory(DirectoryStorage.SNAPSHOTS_DIRECTORY))
         .write(snapshot.sequence(), snapshot.toBytes());
     return gaps;
+  }
+
+  private long countExpectedSegments() {
+    return Math.max(namesByIndex.lastKey() + 1, scanner.countCatalogedSegments());
+  }
+
+  /** Returns 0 unless {@code directory} is the output of an extraction. */
+  static long readArchiveEnd(Path directory) {
+    byte[] bytes = new BadSectorDirectory(new FileSystemDirectory(directory)).readFile(END_FILE);
+    String text = bytes == null ? "" : new String(bytes, StandardCharsets.US_ASCII);
+    return text.matches("[0-9]{1,18}") ? Long.parseLong(text) : 0;
+  }
+
+  private static void addMissingSegments(long firstIndex, long endIndex, List<String> gaps) {
+    if (endIndex > firstIndex) {
+      gaps.add(
+          "segment-%d%s is missing"
+              .formatted(
+                  firstIndex, endIndex > firstIndex + 1 ? " to segment-" + (endIndex - 1) : ""));
+    }
   }
 
   private List<String> copyObjects(long firstIndex, Directory entries) {
     List<String> gaps = new ArrayList<>();
     long expectedIndex = firstIndex;
     for (long index : namesByIndex.tailMap(firstIndex).keySet()) {
-      if (index > expectedIndex) {
-        gaps.add(
-            "segment-%d%s is missing"
-                .formatted(
-                    expectedIndex, index > expectedIndex + 1 ? " to segment-" + (index - 1) : ""));
-      }
+      addMissingSegments(expectedIndex, index, gaps);
       expectedIndex = index + 1;
       List<String> names = requireNonNull(namesByIndex.get(index));
       ByteRangeSource intact = scanner.findIntactObject(index, names);

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hasGap whether the log has certified batches that do not continue the snapshot
  */
-record ExecutedLog(List<byte[]> entries, TreeHead head, boolean hasGap)
+record ExecutedLog(List<byte[]> entries, TreeHead head, UncommittedEntries uncommitted, boolean hasGap)
     implements SurvivingEntries.Copy {
   /**
    * Executes the log of {@code directory}, if it has one that can follow {@code snapshot}.
@@ -47,13 +47,14 @@ record ExecutedLog(List<byte[]> entries, TreeHead head, boolean hasGap)
       List<StoredLock> locks,
       Set<TreeHead> certifiedHeads) {
     MerkleFrontier frontier = snapshot == null ? new MerkleFrontier() : snapshot.frontier().copy();
+    UncommittedEntries none = new UncommittedEntries(directory.toString(), frontier, List.of());
     if (!FileStorage.hasLog(directory)
         || (snapshot != null && snapshot.sequence() == Snapshot.BACKUP_SEQUENCE)) {
-      return new ExecutedLog(List.of(), frontier.getTreeHead(), /* hasGap= */ false);
+      return new ExecutedLog(List.of(), frontier.getTreeHead(), none, /* hasGap= */ false);
     }
     if (snapshot == null && genesis.findRecovery() != null) {
       // The log of a recovered network continues the installed snapshot.
-      return new ExecutedLog(List.of(), frontier.getTreeHead(), /* hasGap= */ true);
+      return new ExecutedLog(List.of(), frontier.getTreeHead(), none, /* hasGap= */ true);
     }
     long firstPosition = frontier.getSize();
     List<byte[]> entries = new ArrayList<>();
@@ -79,16 +80,19 @@ record ExecutedLog(List<byte[]> entries, TreeHead head, boolean hasGap)
       }
       entries.forEach(frontier::append);
       int committedCount = entries.size();
-      TreeHead head = frontier.getTreeHead();
+      MerkleFrontier committed = frontier.copy();
       locks.forEach(lock -> execution.executeProposal(lock.vote(), _ -> true));
       execution.executeAcceptedCuts();
       for (byte[] entry : entries.subList(committedCount, entries.size())) {
         frontier.append(entry);
-        head = certifiedHeads.contains(frontier.getTreeHead()) ? frontier.getTreeHead() : head;
+        committed = certifiedHeads.contains(frontier.getTreeHead()) ? frontier.copy() : committed;
       }
+      int keptCount = (int) (committed.getSize() - firstPosition);
       return new ExecutedLog(
-          List.copyOf(entries.subList(0, (int) (head.size() - firstPosition))),
-          head,
+          List.copyOf(entries.subList(0, keptCount)),
+          committed.getTreeHead(),
+          new UncommittedEntries(
+              directory.toString(), committed, List.copyOf(entries.subList(keptCount, entries.size()))),
           execution.hasUnreachableBatch());
     } finally {
       proofDirectory.listFiles("").forEach(proofDirectory::delete);
@@ -117,9 +121,14 @@ record ExecutedLog(List<byte[]> entries, TreeHead head, boolean hasGap)
 
   @Override
   public void visitEntries(PositionRange range, EntryVisitor visitor) {
-    long firstPosition = head.size() - entries.size();
+    visitList(entries, head.size() - entries.size(), range, visitor);
+  }
+
+  /** Visits the part of {@code range} in {@code entries}, which start at {@code firstPosition}. */
+  static void visitList(
+      List<byte[]> entries, long firstPosition, PositionRange range, EntryVisitor visitor) {
     for (long position = Math.max(range.start(), firstPosition);
-        position < Math.min(range.end(), head.size());
+        position < Math.min(range.end(), firstPosition + entries.size());
         position++) {
       visitor.visitEntry(position, entries.get((int) (position - firstPosition)));
     }

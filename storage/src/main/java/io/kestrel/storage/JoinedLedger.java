@@ -1,5 +1,8 @@
 package io.kestrel.storage;
 
+import static java.util.Objects.requireNonNull;
+import io.kestrel.storage.entries.SegmentScanner.EntryVisitor;
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.VerificationException;
@@ -18,10 +21,11 @@ import java.util.Set;
  * The longest ledger that the files of all sources yield together. The caller audits it.
  *
  * @param name names the sources that determine {@code head}
- * @param endsAtIntactLog whether a disk whose log lacks nothing reaches {@code head}
+ * @param endsAtIntactLog whether a disk whose log lacks nothing reaches the committed entries' end
+ * @param uncommitted the uncommitted entries of each log that continues {@code head}
  */
 public record JoinedLedger(
-    String name, TreeHead head, RangeScanner entries, boolean endsAtIntactLog) {
+    String name, TreeHead head, SurvivingEntries entries, boolean endsAtIntactLog, List<UncommittedEntries> uncommitted) {
   /** Takes {@code locks} and {@code certifiedHeads} as each of the {@code sources} did. */
   public static JoinedLedger joinSources(
       Genesis genesis,
@@ -39,7 +43,9 @@ public record JoinedLedger(
     Set<String> names = new LinkedHashSet<>(List.of(base.getName()));
     List<SurvivingEntries.Copy> copies = new ArrayList<>(base.listCopies());
     long intactLogEnd = -1;
+    List<UncommittedEntries> uncommitted = new ArrayList<>();
     for (RecoverySource source : sources) {
+      uncommitted.add(source.getUncommittedEntries());
       if (source.hasIntactLog() && !source.hasDamagedLog()) {
         intactLogEnd = Math.max(intactLogEnd, source.getHead().size());
       } else if (source.hasDamagedLog()
@@ -49,6 +55,7 @@ public record JoinedLedger(
           ExecutedLog log =
               ExecutedLog.executeLog(
                   source.getDirectory(), genesis, newest.readSnapshot(), locks, certifiedHeads);
+          uncommitted.add(log.uncommitted());
           if (source.hasIntactLog() && !log.hasGap() && !log.entries().isEmpty()) {
             intactLogEnd = Math.max(intactLogEnd, log.head().size());
           }
@@ -75,6 +82,31 @@ public record JoinedLedger(
       }
     }
     return new JoinedLedger(
-        String.join(" + ", names), extended, entries, intactLogEnd == extended.size());
+        String.join(" + ", names), extended, entries, intactLogEnd == extended.size(),
+        uncommitted.stream().filter(suffix -> suffix.extendHead(extended) != null).toList());
+  }
+
+  /** Returns this ledger with the longest of its uncommitted continuations. */
+  public JoinedLedger withUncommittedEntries() {
+    if (uncommitted.isEmpty()) {
+      return this;
+    }
+    UncommittedEntries longest =
+        Collections.max(uncommitted, Comparator.comparingLong(UncommittedEntries::getEnd));
+    List<SurvivingEntries.Copy> copies = new ArrayList<>(entries.copies());
+    copies.addFirst(longest);
+    return new JoinedLedger(
+        name.equals(longest.sourceName()) ? name : name + " + " + longest.sourceName(),
+        requireNonNull(longest.extendHead(head)),
+        new SurvivingEntries(copies),
+        endsAtIntactLog,
+        List.of());
+  }
+
+  /** Visits the unverified entries from {@code firstPosition} on that any source has, with gaps. */
+  public void visitLaterEntries(long firstPosition, EntryVisitor visitor) {
+    PositionRange range = new PositionRange(firstPosition, Long.MAX_VALUE);
+    entries.visitCopies(range, visitor);
+    uncommitted.forEach(suffix -> suffix.visitEntries(range, visitor));
   }
 }

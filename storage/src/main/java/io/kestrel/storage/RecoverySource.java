@@ -44,6 +44,7 @@ public final class RecoverySource {
   private final TreeHead head;
   private final @Nullable SnapshotCertificate certificate;
   private final List<SurvivingEntries.Copy> copies = new ArrayList<>();
+  private final UncommittedEntries uncommitted;
   private final long storedEnd;
   private final boolean hasDamagedLog;
   private final boolean hasLogGap;
@@ -77,6 +78,7 @@ public final class RecoverySource {
     certificate = readCertificates();
     ExecutedLog log = ExecutedLog.executeLog(directory, genesis, snapshot, locks, certifiedHeads);
     hasLogGap = log.hasGap();
+    uncommitted = log.uncommitted();
     hasDamagedLog =
         !LogRecovery.isComplete(
             new BadSectorDirectory(new FileSystemDirectory(directory)),
@@ -213,6 +215,15 @@ public final class RecoverySource {
   /** Returns the entries below the head. */
   public SegmentScanner.RangeScanner openEntries() {
     return new SurvivingEntries(listCopies());
+  }
+
+  UncommittedEntries getUncommittedEntries() {
+    return uncommitted;
+  }
+
+  /** Returns where the archive that this source was extracted from ends, or 0. */
+  public long readArchiveEnd() {
+    return ArchiveExtraction.readArchiveEnd(directory);
   }
 
   List<SurvivingEntries.Copy> listCopies() {

@@ -1,5 +1,6 @@
 package io.kestrel.storage;
 
+import static java.util.Objects.requireNonNullElse;
 import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.sync.snapshot.Snapshot;
@@ -24,9 +25,18 @@ import org.jspecify.annotations.Nullable;
  * Takes each entry from the first of {@code copies} that has it intact. The caller compares the
  * entries with their roots.
  */
-record SurvivingEntries(List<Copy> copies) implements RangeScanner {
+public record SurvivingEntries(List<Copy> copies) implements RangeScanner {
+  /** No source is to blame, since each may lack the entry for a good reason. */
+  public static final class MissingEntryException extends VerificationException {
+    private static final long serialVersionUID = 1;
+
+    private MissingEntryException(String message) {
+      super(message);
+    }
+  }
+
   /** A log or a directory of segment files. Thread-safe. */
-  interface Copy {
+  public interface Copy {
     /** Visits those entries of {@code range} that this copy has. */
     void visitEntries(PositionRange range, EntryVisitor visitor);
   }
@@ -83,6 +93,25 @@ record SurvivingEntries(List<Copy> copies) implements RangeScanner {
     return longest[0].getSize() > head.size() ? longest[0].getTreeHead() : head;
   }
 
+  /** Visits what each copy has of {@code range}, so positions can be missing or repeated. */
+  void visitCopies(PositionRange range, EntryVisitor visitor) {
+    for (Copy copy : copies) {
+ var _ = visitCopy(copy, range, visitor);
+}
+  }
+
+  /** Returns the end of an error message if the copy's archive has failed, otherwise null. */
+  private static @Nullable String visitCopy(Copy copy, PositionRange range, EntryVisitor visitor) {
+    try {
+      copy.visitEntries(range, visitor);
+    } catch (ArchiveUnavailableException exception) {
+      return "; " + exception.getMessage();
+    } catch (DecodeException | VerificationException | InvariantViolation | UncheckedIOException _) {
+      // The next copy supplies the remaining entries.
+    }
+    return null;
+  }
+
   /** Visits the entries up to the first one that no copy has, and then throws. */
   private void scanSegment(PositionRange segment, EntryVisitor visitor) {
     List<byte @Nullable []> entries =
@@ -93,28 +122,23 @@ record SurvivingEntries(List<Copy> copies) implements RangeScanner {
       if (firstMissingIndex < 0) {
         break;
       }
-      try {
-        copy.visitEntries(
-            new PositionRange(segment.start() + firstMissingIndex, segment.end()),
-            (position, entry) -> {
-              int index = (int) (position - segment.start());
-              if (entries.get(index) == null) {
-                entries.set(index, entry);
-              }
-            });
-      } catch (ArchiveUnavailableException exception) {
-        archiveProblem = "; " + exception.getMessage();
-      } catch (DecodeException
-          | VerificationException
-          | InvariantViolation
-          | UncheckedIOException _) {
-        // The next copy supplies the remaining entries.
-      }
+      archiveProblem =
+          requireNonNullElse(
+              visitCopy(
+                  copy,
+                  new PositionRange(segment.start() + firstMissingIndex, segment.end()),
+                  (position, entry) -> {
+                    int index = (int) (position - segment.start());
+                    if (entries.get(index) == null) {
+                      entries.set(index, entry);
+                    }
+                  }),
+              archiveProblem);
     }
     long position = segment.start();
     for (byte[] entry : entries) {
       if (entry == null) {
-        throw new VerificationException(
+        throw new MissingEntryException(
             "no source has an intact entry at position=%d; add a disk or a backup that has it%s"
                 .formatted(position, archiveProblem));
       }

@@ -1,5 +1,9 @@
 package io.kestrel.storage;
 
+import io.kestrel.storage.disk.BadSectorDirectory;
+import io.kestrel.storage.entries.PinnedNodes;
+import io.kestrel.protocol.crypto.Hash;
+import java.util.Map;
 import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.ledger.Archive;
 import io.kestrel.ledger.ClusterState;
@@ -42,6 +46,9 @@ final class WholeEntriesDirectory implements Directory {
   /** Those of all regions, in order of preference. After a disaster, any one may be left. */
   private volatile List<Archive> archives = List.of();
 
+  /** The roots of segments, by which to choose among several archives. */
+  private volatile Map<Long, Hash> rootsByIndex = Map.of();
+
   WholeEntriesDirectory(Path dataDirectory) {
     this.dataDirectory = dataDirectory;
     local = new FileSystemDirectory(dataDirectory.resolve(DirectoryStorage.ENTRIES_DIRECTORY));
@@ -82,22 +89,30 @@ final class WholeEntriesDirectory implements Directory {
     return openArchivedSegment(start);
   }
 
+  /** Prefers an intact object with the root that the replica has stored. The caller verifies it. */
   private DiskFile openArchivedSegment(long start) {
+    long index = start >>> SEGMENT_LEVEL;
     List<String> problems = new ArrayList<>();
+    DiskFile fallback = null;
     for (Archive archive : archives) {
       ArchivedRange range = archive.findRange(start);
       try {
         DiskFile file =
             range == null
                 ? null
-                : ObjectFile.openSegment(
-                    stores.openStore(archive.location()), range, start >>> SEGMENT_LEVEL);
+                : ObjectFile.openSegment(stores.openStore(archive.location()), range, index);
         if (file != null) {
-          // The caller verifies it too, but cannot turn to another copy.
+          // The caller cannot turn to another copy.
           if (archives.size() > 1) {
-            SealedSegmentReader.open(
-                    file, SegmentLayout.DEFAULT, start >>> SEGMENT_LEVEL, /* expectedRoot= */ null)
-                .verifyBlocks();
+            SealedSegmentReader reader =
+                SealedSegmentReader.open(file, SegmentLayout.DEFAULT, index, /* expectedRoot= */ null);
+            reader.verifyBlocks();
+            Hash expectedRoot = rootsByIndex.get(index);
+            if (expectedRoot != null && !expectedRoot.equals(reader.getNode(SEGMENT_LEVEL, index))) {
+              // The replica's own node may be the wrong one.
+              fallback = file;
+              continue;
+            }
           }
           // A store that is down would otherwise delay each segment.
           archives = Stream.concat(Stream.of(archive), archives.stream()).distinct().toList();
@@ -107,6 +122,9 @@ final class WholeEntriesDirectory implements Directory {
       } catch (ArchiveUnavailableException | VerificationException exception) {
         problems.add(String.valueOf(exception.getMessage()));
       }
+    }
+    if (fallback != null) {
+      return fallback;
     }
     throw new ArchiveUnavailableException(
         "no archive serves the segment with start=%d: %s"
@@ -148,6 +166,8 @@ final class WholeEntriesDirectory implements Directory {
         all.addAll(isOwn ? 0 : all.size(), cluster.getHistory().listReadableArchives());
         own = isOwn ? cluster.getHistory() : own;
       }
+      rootsByIndex =
+          all.size() > 1 ? PinnedNodes.readLevel(new BadSectorDirectory(local), SEGMENT_LEVEL) : Map.of();
       archives = all;
       history = own;
     }

@@ -1,5 +1,6 @@
 package io.kestrel.cli.recovery;
 
+import io.kestrel.auditor.Finding;
 import io.kestrel.command.Table;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.ledger.ClusterState;
@@ -30,7 +31,9 @@ record Inspection(
     List<ReceiptRow> receipts,
     List<String> damagedLogs,
     List<String> damagedFiles,
-    List<String> lossEvidence) {
+    List<String> lossEvidence,
+    List<Finding> keyFindings,
+    VoidEntries voidEntries) {
   /** {@code voter} is null for a backup, and for a disk without a current voter's epoch key. */
   record SourceRow(
       String source,
@@ -55,7 +58,9 @@ record Inspection(
       List<Path> lostReceipts,
       List<String> damagedLogs,
       List<String> damagedFiles,
-      List<String> lossEvidence) {
+      List<String> lossEvidence,
+ List<Finding> keyFindings,
+ List<VoidEntries.Row> voidEntries) {
     String formatText() {
       Table table = new Table("SOURCE", "VOTER", "SNAPSHOT SIZE", "SIZE WITH LOG");
       sources.forEach(
@@ -87,11 +92,14 @@ record Inspection(
       Stream.of(
               damagedFiles.stream().map(file -> file + " is damaged, and was not used"),
               damagedLogs.stream().map(Inspection::describeDamagedLog),
-              lossEvidence.stream())
+              lossEvidence.stream(),
+ keyFindings.stream().map(Finding::formatWarning))
           .flatMap(warnings -> warnings)
           .distinct()
           .forEach(warning -> text.append("\nWarning: ").append(warning).append('.'));
       lostReceipts.forEach(file -> text.append("\nLost receipt: ").append(file));
+      voidEntries.forEach(
+          row -> text.append("\nVoid, to be repeated: %s, at position %d".formatted(row.description(), row.position())));
       return text.toString();
     }
   }
@@ -125,6 +133,8 @@ record Inspection(
             .toList(),
         damagedLogs,
         damagedFiles,
-        lossEvidence);
+        lossEvidence,
+ keyFindings,
+ voidEntries.listRows(size));
   }
 }

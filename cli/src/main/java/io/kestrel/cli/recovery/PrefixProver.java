@@ -2,6 +2,9 @@ package io.kestrel.cli.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.storage.UncommittedEntries;
+import io.kestrel.storage.SurvivingEntries;
+import io.kestrel.auditor.Finding;
 import io.kestrel.auditor.AuditOptions;
 import io.kestrel.auditor.StreamAudit;
 import io.kestrel.auditor.SuffixAudit;
@@ -125,7 +128,7 @@ final class PrefixProver {
   }
 
   /** Follows every {@link #addReceipt}. */
-  void readDirectories() throws IOException {
+  void readDirectories(boolean keepsUncommitted) throws IOException {
     List<RecoverySource.StoredLock> locks = new ArrayList<>();
     for (Path directory : directories) {
       runStep(
@@ -139,6 +142,9 @@ final class PrefixProver {
           () -> addSource(new RecoverySource(directory, genesis, locks, certifiedHeads)));
     }
     longest = JoinedLedger.joinSources(genesis, sources, locks, certifiedHeads);
+    if (keepsUncommitted) {
+      longest = longest.withUncommittedEntries();
+    }
     addClaim(new Claim(longest.name(), longest.head(), false));
     Recovery recovery = genesis.findRecovery();
     if (recovery != null) {
@@ -238,8 +244,20 @@ final class PrefixProver {
       if (end > size) {
         evidence.add(format.formatted(source.getName(), end));
       }
+      if (source.readArchiveEnd() >= Math.max(1, size)) {
+        evidence.add(
+            "%s is from an archive of %d entries, which the ledger had passed before it archived them"
+                .formatted(source.getName(), source.readArchiveEnd()));
+      }
       if (source.hasDamagedLog() && !requireNonNull(longest).endsAtIntactLog()) {
         evidence.add(Inspection.describeDamagedLog(source.getName()));
+      }
+    }
+    for (UncommittedEntries suffix : requireNonNull(longest).uncommitted()) {
+      if (VoidEntries.hasClientEntry(suffix, size)) {
+        evidence.add(
+            "the log of %s has entries up to size=%d that lost replicas may have confirmed; pass a receipt that proves them, or --keep-uncommitted"
+                .formatted(suffix.sourceName(), suffix.getEnd()));
       }
     }
     receipts.stream()
@@ -268,24 +286,28 @@ final class PrefixProver {
       throw new CommandFailure(
           Stream.concat(
                   Stream.of(
-                      "no source holds a ledger of this network; pass further disks or backups"),
+                      size == 0
+                          ? "no source holds a ledger of this network; pass further disks or backups"
+                          : "the sources end at size=%d, before this network's first entry; add the directory ledger/ that 'kestrel recover prepare' wrote for it"
+                              .formatted(size)),
                   listLossEvidence(size).stream())
               .collect(Collectors.joining("\n  ")));
     }
     RangeScanner entries = source.entries();
+    List<Finding> keyFindings = List.of();
     try {
       if (agreed != null
           && size - agreed.frontier().getSize()
               < Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SUFFIX_ENTRY) {
         addCheckpoints(audit.getCheckpoints(), size);
-        auditSuffix(agreed, entries, size, output);
+        keyFindings = auditSuffix(agreed, entries, size, output);
       } else if (!isFullAudit
           && disks.stream()
               .anyMatch(disk -> disk.certificate() != null && disk.snapshotSize() == size)) {
         addCheckpoints(audit.getCheckpoints(), size);
         replayCertifiedEntries(entries, size, output);
       } else {
-        StreamAudit.auditEntries(
+        keyFindings = StreamAudit.auditEntries(
             genesis,
             size,
             visitor ->
@@ -321,6 +343,10 @@ final class PrefixProver {
         clusters.stream()
             .mapToLong(cluster -> computeVouchedSize(cluster, rows))
             .reduce(certifiedSize, Math::max);
+    requireProved(keyFindings, provedSize);
+    Map<Long, byte[]> receiptEntries = new HashMap<>();
+    claimedEntriesByPosition.forEach(
+        (position, claimed) -> receiptEntries.put(position, claimed.bytes().array()));
     return new Inspection(
         rows,
         entries,
@@ -333,7 +359,22 @@ final class PrefixProver {
             .map(RecoverySource::getName)
             .toList(),
         sources.stream().flatMap(each -> each.listDamagedFiles().stream()).toList(),
-        listLossEvidence(size));
+        listLossEvidence(size),
+        keyFindings,
+        new VoidEntries(source, receiptEntries));
+  }
+
+  /** An unproved entry with a repeated key may be a forger's replay of a bank's request. */
+  private void requireProved(List<Finding> keyFindings, long provedSize) {
+    for (Finding finding : keyFindings) {
+      if (finding.position() >= provedSize) {
+        throw createSourceFailure(
+            requireNonNull(longest).name(),
+            new VerificationException(
+                "audit failed at the unproved position=%d: %s"
+                    .formatted(finding.position(), finding.reason())));
+      }
+    }
   }
 
   private void addCheckpoints(List<TreeHead> checkpoints, long size) {
@@ -368,7 +409,7 @@ final class PrefixProver {
     }
   }
 
-  private void auditSuffix(Snapshot agreed, RangeScanner entries, long size, OutputOptions output) {
+  private List<Finding> auditSuffix(Snapshot agreed, RangeScanner entries, long size, OutputOptions output) {
     agreedSize = agreed.frontier().getSize();
     Deque<Claim> earlierClaims = new ArrayDeque<>();
     while (!claims.isEmpty() && claims.element().head().size() <= agreedSize) {
@@ -410,7 +451,7 @@ final class PrefixProver {
             progress.update(prefix.getSize(), agreedSize);
           });
     }
-    audit.finishAudit();
+    return audit.finishAudit();
   }
 
   /** Runs on any thread. */
@@ -528,6 +569,9 @@ final class PrefixProver {
   }
 
   private static CommandFailure createSourceFailure(String name, Throwable cause) {
+    if (cause instanceof SurvivingEntries.MissingEntryException) {
+      return new CommandFailure(String.valueOf(cause.getMessage()), cause);
+    }
     return new CommandFailure(
         "%s is damaged, incomplete or forged: %s\nLeave it out, or use another copy of it."
             .formatted(name, cause.getMessage()),

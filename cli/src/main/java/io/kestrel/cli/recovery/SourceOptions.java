@@ -36,6 +36,13 @@ final class SourceOptions {
       description = "Audit every entry from the genesis, even if f + 1 voters vouch for it.")
   private boolean isFullAudit;
 
+  @Option(
+      names = "--keep-uncommitted",
+      description =
+          "Add the entries that a log holds without the proof of their commit, as unproved ones."
+              + " Omit it if the lost regions went on without that disk's region.")
+  private boolean keepsUncommitted;
+
   @Mixin private AuditOptions audit;
 
   List<Path> getDirectories() {
@@ -65,7 +72,7 @@ final class SourceOptions {
     for (Path file : receiptFiles) {
       prover.addReceipt(file);
     }
-    prover.readDirectories();
+    prover.readDirectories(keepsUncommitted);
     return prover.provePrefix(
         isFullAudit ? null : AgreedSnapshot.findNewest(genesis, directories),
         isFullAudit,

@@ -1,5 +1,7 @@
 package io.kestrel.cli.server;
 
+import java.util.stream.Collectors;
+import io.kestrel.auditor.Finding;
 import io.kestrel.auditor.BackupVerifier;
 import io.kestrel.auditor.IncrementalAuditOptions;
 import io.kestrel.command.CommandFailure;
@@ -216,7 +218,7 @@ public final class BackupCommand {
         BackupVerifier.openVerified(
             directory, genesisOption.readGenesis(), /* requiresAllProofs= */ true, audit, output);
     Result result = Result.create(directory, verified.backup(), verified.skipped());
-    output.print(result, result.formatText("The backup is valid."));
+    printResult(result, "The backup is valid.", verified.keyFindings(), output);
   }
 
   @Command(
@@ -239,10 +241,10 @@ public final class BackupCommand {
     Path target = configuration.dataDirectory();
     Backup.requireEmptyTarget(target);
     Genesis genesis = GenesisFile.read(configuration.genesisFile());
-    Backup backup =
+    BackupVerifier.VerifiedBackup verified =
         BackupVerifier.openVerified(
-                directory, genesis, /* requiresAllProofs= */ false, audit, output)
-            .backup();
+                directory, genesis, /* requiresAllProofs= */ false, audit, output);
+    Backup backup = verified.backup();
     Result result =
         Result.create(
             target,
@@ -252,7 +254,16 @@ public final class BackupCommand {
                 genesis,
                 output,
                 writer -> writer.writeCopy(target, /* requiresAllProofs= */ false)));
-    output.print(result, result.formatText("Restored " + target + ". Now start the replica."));
+    printResult(result, "Restored " + target + ". Now start the replica.", verified.keyFindings(), output);
+  }
+
+  private static void printResult(
+      Result result, String summary, List<Finding> keyFindings, OutputOptions output) {
+    output.print(
+        Json.createTree(result).putPOJO("key_findings", keyFindings),
+        keyFindings.stream()
+            .map(finding -> "\nWarning: " + finding.formatWarning())
+            .collect(Collectors.joining("", result.formatText(summary), "")));
   }
 
   private interface CopyStep {

@@ -2,6 +2,9 @@ package io.kestrel.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.core.store.PositionRange;
+import io.kestrel.protocol.merkle.MerkleFrontier;
+import io.kestrel.storage.archive.ArchiveScanner;
 import io.kestrel.cli.BankNetwork;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.PaymentHistory;
@@ -146,12 +149,20 @@ class ArchiveCommandTest {
                 "recover", "inspect", "--genesis", network.getGenesisFile(), extracted))
         .contains("1048502 further entries pass the audit");
 
+    assertThat(new ArchiveScanner(store, SegmentLayout.DEFAULT).countCatalogedSegments())
+        .isEqualTo(16);
+
+    store.createObject("segment-0.forged", ByteRangeSource.wrap(createForgedSegment()));
+    assertThat(extract.apply(directory.resolve("ambiguous")).errorOutput())
+        .contains("segment-0.forged", "hold different entries");
+  }
+
+  /** Returns a first segment that is consistent, but has another root. */
+  private static byte[] createForgedSegment() {
     ByteArrayOutputStream forged = new ByteArrayOutputStream();
     SealedSegmentWriter.writeSegment(
         SegmentLayout.DEFAULT, 0, _ -> Collections.nCopies(128, new byte[1]), forged);
-    store.createObject("segment-0.forged", ByteRangeSource.wrap(forged.toByteArray()));
-    assertThat(extract.apply(directory.resolve("ambiguous")).errorOutput())
-        .contains("segment-0.forged", "hold different entries");
+    return forged.toByteArray();
   }
 
   private void assertRecoverableWithoutReplay(BankNetwork network) throws IOException {
@@ -237,6 +248,12 @@ class ArchiveCommandTest {
     }
 
     assertThat(FileStorage.scanEntries(data, (_, _) -> {})).isGreaterThan(TRANSFER_COUNT);
+
+    Files.write(copy.resolve(range.formatObjectName("segment-0")), createForgedSegment());
+    MerkleFrontier frontier = new MerkleFrontier();
+    FileStorage.scanEntries(
+        data, new PositionRange(0, last.frontier().getSize()), (_, entry) -> frontier.append(entry));
+    assertThat(frontier.getTreeHead()).isEqualTo(last.frontier().getTreeHead());
   }
 
   private void enableArchive(BankNetwork network, String location, String storeOption)

@@ -2,6 +2,8 @@ package io.kestrel.cli.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import java.util.function.BiConsumer;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.training.EmbeddedNetwork;
 import io.kestrel.server.local.Polling;
@@ -68,13 +70,63 @@ class DamagedSourceRecoveryTest {
     }
   }
 
-  /** Each file is deleted, truncated, and changed in one bit. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void keepsEveryEntryDespiteAFaultInAnyOneFile(long seed) throws IOException {
+    injectEachFault(seed, List.of(backup, disk), (_, result) -> assertThat(result.output()).contains(expectedLine));
+  }
+
+  /** The log and the segment files each have every entry. */
+  @ParameterizedTest
+  @ValueSource(longs = {3, 4})
+  void keepsEveryEntryOfTheOnlyDisk(long seed) throws IOException {
+    injectEachFault(seed, List.of(disk), (_, result) -> assertThat(result.output()).contains(expectedLine));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {5, 6, 7, 8})
+  void keepsEveryEntryOfTheOnlyBackupOrSaysWhyNot(long seed) throws IOException {
+    String intactLine =
+        "any entry from position %d on".formatted(Backup.open(backup).getSnapshot().frontier().getSize());
+    injectEachFault(
+        seed,
+        List.of(backup),
+        (file, result) -> {
+          if (!file.getParent().endsWith("entries")) {
+            assertThat(result.output()).contains(intactLine);
+          } else if (!result.output().contains(intactLine)) {
+            assertThat(result.exitCode()).isEqualTo(1);
+            assertThat(result.errorOutput()).contains("no source has an intact entry at position=");
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {9, 10, 11, 12})
+  void keepsEveryEntryOfADiskWithoutItsLogOrSaysWhyNot(long seed, @TempDir Path copy) throws IOException {
+    PathUtils.copyDirectory(disk, copy);
+    PathUtils.deleteDirectory(copy.resolve("log"));
+    injectEachFault(
+        seed,
+        List.of(backup, copy),
+        (file, result) -> {
+          if (!file.getParent().equals(copy.resolve("entries"))) {
+            assertThat(result.output()).contains(expectedLine);
+          } else if (!result.output().contains(expectedLine)) {
+            assertThat(result.output() + result.errorOutput())
+                .containsAnyOf("no source has an intact entry at position=", "shows entries up to", "may have held further entries");
+          }
+        });
+  }
+
+  /** Inspects {@code sources} with each file deleted, truncated, and changed in one bit. */
+  private void injectEachFault(long seed, List<Path> sources, BiConsumer<Path, CommandResult> check)
+      throws IOException {
     SplittableRandom random = new SplittableRandom(seed);
-    List<Path> files = new ArrayList<>(listFiles(disk, _ -> true));
-    files.addAll(listFiles(backup, _ -> true));
+    List<Path> files = new ArrayList<>();
+    for (Path source : sources.reversed()) {
+      files.addAll(listFiles(source, _ -> true));
+    }
     for (Path file : files) {
       byte[] intact = Files.readAllBytes(file);
       int usedLength = intact.length;
@@ -94,11 +146,11 @@ class DamagedSourceRecoveryTest {
             Files.write(file, content);
           }
 
-          CommandResult result = inspectSources(backup, disk);
+          CommandResult result = inspectSources(sources.toArray(Path[]::new));
 
-          assertThat(result.output())
+          assertThatCode(() -> check.accept(file, result))
               .as("%s at offset=%d: %s", file, offset, result)
-              .contains(expectedLine);
+              .doesNotThrowAnyException();
         }
       } finally {
         Files.write(file, intact);

@@ -145,6 +145,23 @@ class RecoverCommandTest {
         .isEqualTo(expectedSize);
   }
 
+  @Test
+  void voidsAnUncommittedCutOnlyByAnExplicitDecision(@TempDir Path directory) throws IOException {
+    Path disk = directory.resolve("disk");
+    copyUntilLastLock(old.getFile("late/lagos-1"), disk);
+
+    try (EmbeddedNetwork next = createSuccessor(old, directory.resolve("next"))) {
+      assertFailure(
+          prepareRecovery(old, next, disk),
+          "entries up to size=%d that lost replicas may have confirmed".formatted(lostPosition + 2));
+    }
+    String output =
+        inspectSources(disk, old.getFile("early/lagos-2"), "--keep-uncommitted").output();
+    assertThat(findNumber("any entry from position ", output)).isEqualTo(lostPosition + 2);
+    assertThat(findNumber("Proved: the first ", output)).isLessThan(lostPosition + 2);
+    assertThat(output).doesNotContain("may have confirmed");
+  }
+
   private static void copyUntilLastLock(Path source, Path target) throws IOException {
     List<LogRecord> records = new ArrayList<>();
     LogRecovery.scanRecords(
@@ -387,6 +404,7 @@ class RecoverCommandTest {
 
       NAMES.forEach(old::stopReplica);
       NAMES.forEach(second::stopReplica);
+      assertPreparedLedgerJoinsLaterEntries(second, directory.resolve("entries-only"));
       try (EmbeddedNetwork third = createSuccessor(second, directory.resolve("third"))) {
         recoverLedger(
             second, third, second.getFile("lagos-3/data"), second.getFile("lagos-4/data"));
@@ -399,6 +417,20 @@ class RecoverCommandTest {
             .contains("Audit passed");
       }
     }
+  }
+
+  /** The only snapshot is the state from before the recovery. */
+  private static void assertPreparedLedgerJoinsLaterEntries(EmbeddedNetwork network, Path copy)
+      throws IOException {
+    Path disk = network.getFile("lagos-3/data");
+    PathUtils.copyDirectory(network.getFile("recovery/ledger"), copy);
+    PathUtils.cleanDirectory(copy.resolve("entries"));
+    PathUtils.copyDirectory(disk.resolve("entries"), copy.resolve("entries"));
+    String output =
+        EmbeddedNetwork.runCommand("recover", "inspect", "--genesis", network.getGenesisFile(), copy);
+
+    assertThat(findNumber("any entry from position ", output))
+        .isEqualTo(FileStorage.scanEntries(disk, (_, _) -> {}));
   }
 
   private void assertSignerFailurePreventsRecovery() {

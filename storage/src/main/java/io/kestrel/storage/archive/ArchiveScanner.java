@@ -38,6 +38,25 @@ public record ArchiveScanner(ObjectStore store, SegmentLayout layout) {
     return namesByIndex;
   }
 
+  /** Returns the end of the segments that the readable catalogs list, which may have been lost. */
+  public long countCatalogedSegments() {
+    long count = 0;
+    for (String name : store.listNames(RangeCatalog.KEY + ".")) {
+      try {
+        count =
+            RangeCatalog.readKeys(store.selectVersion(store.findFirstVersion(name)), name)
+                .map(key -> OBJECT_NAME.matcher(key + "."))
+                .filter(Matcher::matches)
+                .mapToLong(matcher -> Long.parseLong(matcher.group(1)) + 1)
+                .reduce(count, Math::max);
+      } catch (ArchiveUnavailableException _) {
+        // The listing throws if the whole store is down.
+        var _ = store.listNames(name);
+      }
+    }
+    return count;
+  }
+
   /**
    * Visits the entries up to the first segment without an intact object.
    *

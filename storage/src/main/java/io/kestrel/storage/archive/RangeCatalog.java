@@ -1,5 +1,6 @@
 package io.kestrel.storage.archive;
 
+import java.util.stream.Stream;
 import io.kestrel.core.store.ArchiveStore;
 import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.protocol.command.ArchivedRange;
@@ -14,7 +15,7 @@ import java.util.stream.Collectors;
 
 /** Locates the objects of one range. Its versions come from the uploader, who may lie. */
 record RangeCatalog(ObjectStore store, ArchivedRange range, Map<String, String> versionsByKey) {
-  private static final String KEY = "catalog";
+  static final String KEY = "catalog";
   private static final int MAX_SIZE_BYTES = 128 << 10;
   private static final Pattern LINE =
       Pattern.compile("([!-~]++) ([!-~]{1," + ArchivedRange.MAX_VERSION_BYTES + "})");
@@ -23,12 +24,12 @@ record RangeCatalog(ObjectStore store, ArchivedRange range, Map<String, String> 
     return "segment-" + segmentIndex;
   }
 
-  /** Stores one line per object, and returns the range to record. */
+  /**
+   * Stores one line per object, and returns the range to record. In a store without versions, only
+   * a recovery reads the catalog, to notice missing objects.
+   */
   static ArchivedRange writeCatalog(
       ObjectStore store, ArchivedRange range, List<ArchiveStore.CreatedObject> objects) {
-    if (objects.stream().allMatch(object -> object.version().isEmpty())) {
-      return range;
-    }
     String text =
         objects.stream()
             .map(object -> object.key() + " " + object.version() + "\n")
@@ -37,6 +38,9 @@ record RangeCatalog(ObjectStore store, ArchivedRange range, Map<String, String> 
         store.createObject(
             range.formatObjectName(KEY),
             ByteRangeSource.wrap(text.getBytes(StandardCharsets.UTF_8)));
+    if (objects.stream().allMatch(object -> object.version().isEmpty())) {
+      return range;
+    }
     if (version.length() > ArchivedRange.MAX_VERSION_BYTES) {
       throw new ArchiveUnavailableException(
           "the store's version IDs have length=%d, expected at most %d"
@@ -44,6 +48,13 @@ record RangeCatalog(ObjectStore store, ArchivedRange range, Map<String, String> 
           null);
     }
     return new ArchivedRange(range.start(), range.end(), range.nameSeed(), version);
+  }
+
+  /** Returns the keys that the catalog with {@code name} lists. */
+  static Stream<String> readKeys(ObjectStore store, String name) {
+    return Stream.ofNullable(store.readRange(name, 0, MAX_SIZE_BYTES))
+        .flatMap(bytes -> new String(bytes, StandardCharsets.UTF_8).lines())
+        .map(line -> line.split(" ", 2)[0]);
   }
 
   static RangeCatalog readCatalog(ObjectStore store, ArchivedRange range) {

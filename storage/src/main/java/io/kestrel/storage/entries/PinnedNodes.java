@@ -1,5 +1,6 @@
 package io.kestrel.storage.entries;
 
+import java.util.HashMap;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * level (one per segment), and those of snapshots and range proofs, which stand in for missing
  * entries. All can be recomputed from a complete ledger. Thread-safe.
  */
-final class PinnedNodes implements AutoCloseable {
+public final class PinnedNodes implements AutoCloseable {
   private static final String FILE_NAME = "nodes";
   private static final String TEMPORARY_NAME = "nodes.incomplete";
   private static final int VERSION = 1;
@@ -40,6 +41,26 @@ final class PinnedNodes implements AutoCloseable {
   PinnedNodes(Directory directory) {
     this.directory = directory;
     file = new RecordFile(directory, FILE_NAME, this::loadNode);
+  }
+
+  /** Returns the stored nodes of {@code level} by their index. It changes no file. */
+  public static Map<Long, Hash> readLevel(Directory directory, int level) {
+    Map<Long, Hash> nodesByIndex = new HashMap<>();
+    try (DiskFile content = directory.openForReading(FILE_NAME)) {
+      if (content != null) {
+        var _ =
+            RecordFile.visitFile(
+                content,
+                content.getSize(),
+                reader -> {
+                  Map.Entry<NodeId, Hash> node = decodeNode(reader);
+                  if (node.getKey().level() == level) {
+                    nodesByIndex.put(node.getKey().index(), node.getValue());
+                  }
+                });
+      }
+    }
+    return nodesByIndex;
   }
 
   @Nullable Hash findNode(int level, long index) {
@@ -110,7 +131,12 @@ final class PinnedNodes implements AutoCloseable {
   }
 
   private void loadNode(ByteReader reader) {
+    Map.Entry<NodeId, Hash> node = decodeNode(reader);
+    nodes.put(node.getKey(), node.getValue());
+  }
+
+  private static Map.Entry<NodeId, Hash> decodeNode(ByteReader reader) {
     reader.expectVersion("Merkle node", VERSION);
-    nodes.put(new NodeId(reader.readByte(), reader.readLong()), Hash.decode(reader));
+    return Map.entry(new NodeId(reader.readByte(), reader.readLong()), Hash.decode(reader));
   }
 }
