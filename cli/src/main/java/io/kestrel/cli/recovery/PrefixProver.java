@@ -570,7 +570,7 @@ final class PrefixProver {
 
   private static CommandFailure createSourceFailure(String name, Throwable cause) {
     if (cause instanceof SurvivingEntries.MissingEntryException) {
-      return new CommandFailure(String.valueOf(cause.getMessage()), cause);
+      return new CommandFailure("the ledger of %s has a gap: %s".formatted(name, cause.getMessage()), cause);
     }
     return new CommandFailure(
         "%s is damaged, incomplete or forged: %s\nLeave it out, or use another copy of it."

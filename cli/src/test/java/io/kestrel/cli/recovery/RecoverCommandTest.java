@@ -91,6 +91,7 @@ class RecoverCommandTest {
     stopAndSave("early");
     startReplicas(old);
     Files.copy(old.getFile("bank.toml"), old.getFile("fork.toml"));
+    addVoidCommand();
     submitPayment(old, "forked", "fork.toml");
     stopAndSave("forked");
     for (String name : NAMES) {
@@ -98,10 +99,18 @@ class RecoverCommandTest {
       PathUtils.copyDirectory(old.getFile("early/" + name), old.getFile(name + "/data"));
     }
     startReplicas(old);
+    addVoidCommand();
     lostPosition = submitPayment(old, "lost");
     assertThat(submitReturn(old, "return", 0)).returns(0, CommandResult::exitCode);
     assertThat(followLedger(old, old.getFile("ledger.jsonl")).exitCode()).isZero();
     stopAndSave("late");
+  }
+
+  /** Takes the position of {@code recover resume}, so both networks pay at {@link #lostPosition}. */
+  private void addVoidCommand() throws IOException {
+    Files.deleteIfExists(old.getFile("operator.state"));
+    EmbeddedNetwork.runCommand(old.addProfile("status", "--wait", "2m"));
+    old.runApprovedCommand("bank", "resume", 7);
   }
 
   @AfterAll
@@ -366,7 +375,7 @@ class RecoverCommandTest {
         directory + " is damaged, incomplete or forged",
         "is not signed by");
     PathUtils.cleanDirectory(directory.resolve("entries"));
-    assertFailure(inspectSources(directory), directory + " is damaged, incomplete or forged");
+    assertFailure(inspectSources(directory), "the ledger of " + directory, "no source has an intact entry at position=0");
   }
 
   @Test
@@ -411,7 +420,7 @@ class RecoverCommandTest {
         assertThat(runAsBank(third, "recover", "adopt", old.getFile("lost.receipt")).output())
             .contains("Lost: ");
         assertFailure(
-            runAsBank(third, "feed", "--from", lostPosition + 1), "position=" + lostPosition);
+            runAsBank(third, "feed", "--from", lostPosition + 1), "position=" + (lostPosition - 1));
         assertThat(submitPayment(third, "lost")).isEqualTo(position);
         assertThat(EmbeddedNetwork.runCommand("audit", "--profile", third.getFile("auditor.toml")))
             .contains("Audit passed");
