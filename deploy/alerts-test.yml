@@ -19,6 +19,15 @@ tests:
           - exp_labels: {region: lagos, severity: critical}
             exp_annotations: {summary: lagos refuses writes. Run kestrel status.}
 
+  - name: the replicas of a pending or retired region do not page
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_ready{region="lagos", instance="a"}', values: 0x9}
+      - {series: 'kestrel_is_voter{region="lagos", instance="a"}', values: 0x9}
+      - {series: 'kestrel_history_complete{region="lagos", instance="a"}', values: 1x9}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: KestrelRegionRefusesWrites, exp_alerts: []}
+
   - name: a short restart does not page, and a lasting loss of margin does
     interval: 1m
     input_series:

@@ -17,9 +17,10 @@ groups:
         annotations:
           summary: "At least half of the replicas of {{ $labels.region }} are down."
       - alert: KestrelRegionRefusesWrites
-        # A replica that is joining is not ready, and does not count.
+        # A replica that is joining or has left, or whose region is pending or retired, does not count.
         expr: >-
           quantile by (region) (0.5, min by (region, instance) (kestrel_ready)
+          unless on (instance) kestrel_is_voter == 0
           unless on (instance) (kestrel_history_complete == 0 unless kestrel_voting == 1)) < 0.5
         for: 30s
         labels: {severity: critical}

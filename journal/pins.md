@@ -9,7 +9,7 @@
 | Operators sign the pins | The genesis has only the first operators, whose keys are rotated too. |
 | **`pins.txt` beside the genesis** | It travels with the genesis, and every Java program finds it without an option. |
 
-A line of another network is ignored, so that a file from before a recovery cannot keep a replica from starting. Added regions are not covered: a client that trusts one only by a pin cannot export receipts.
+A line of another network is ignored, so that a file from before a recovery cannot keep a replica from starting. Added regions are not covered.
 
 **Result.** [A client](../docs/sdk-settings.md#speed) with a day-old file had a receipt within 3 s, against 57 s to connect without it. A replica's start from a pin was not timed again.
 At first a pin did not help to verify a receipt file, which followed every epoch from the genesis. `MembershipArchive` now starts a segment at the pin: 0.25 s instead of 88 s, in one run on 3 quiet cores.

@@ -17,4 +17,6 @@ In each case one page was mistaken or lacked a condition that another had, so th
 | who approves | A region's operators approve all commands of its scope. |
 | disk per entry | An alternate ID adds 27 bytes. |
 | a joiner's bandwidth | It needs about 2 Gbit/s; `backfill_bytes_per_s` is the cap. |
+| a replica without a live region of the genesis | It needs a seed or a bootstrap address in an added region. |
+| the audit's temporary space | It is 8 bytes per entry and 55 per key; the changelog's figure was for one key. |
 | the assumptions of safety | They include nothing about clocks. That word had been dropped. |

@@ -8,8 +8,8 @@
 
 **Fix.** If f + 1 voters of a polled region report a later network epoch, `status` takes that region's list. If that list is old too, it exits with 1.
 
-**What remains.** In a network of one region, one further voter's word cannot tell an addition from a lie.
+**Second fix.** In a network of one region, only one voter may report the addition, and its word cannot be told from a lie. `status` then reads the membership at a current checkpoint, which a lagging voter cannot answer. Without a quorum for that, it exits with 1.
 
 **Cost.** A second poll in that case.
 
-**Test.** `RegionCommandsTest.statusListsARegionThatTheHomesViewLacks`.
+**Test.** `RegionCommandsTest.statusListsARegionThatTheHomesViewLacks` and `statusConfirmsItsViewIfOneVoterReportsALaterOne`.

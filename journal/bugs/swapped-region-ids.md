@@ -9,8 +9,10 @@
 **Fix.** A first voter's `member.toml` and the proposal carry the ID. `region add` and `proposal submit` refuse the command unless that is the next one, so it can be submitted again in its turn. An ID in `add_region` itself would have needed a new signed format.
 
 **Second fix.** That check missed the SDK, and two concurrent proposals with the same ID. Under rules version 4, `add_region_with_id` signs the ID, and execution checks it.
-An addition that names no ID, as from the member files of 0.2.0, is still unchecked.
+
+**Third fix.** The member files of 0.2.0 name no ID, so `region add` now refuses them, and says which line to add. Signing the next ID for them was rejected: two concurrent proposals would both get it.
+An SDK program that builds an `AddRegion` without an ID is still unchecked, and `region cancel` undoes its mistake.
 
 **Cost.** Those two files have version 2, which 0.2.0 cannot read. All other member files and proposals keep version 1.
 
-**Tests.** `RegionTest.addsARegionOnlyUnderTheIdThatItNames`, `RegionCommandsTest.refusesRegionWhoseReplicasHaveAnotherClusterId` and `additionIsSubmittedOnlyWhileItsClusterIdIsTheNext`.
+**Tests.** `RegionTest.addsARegionOnlyUnderTheIdThatItNames`, `RegionCommandsTest.refusesRegionWhoseReplicasHaveAnotherClusterId`, `refusesRegionWhoseMemberFilesNameNoClusterId` and `additionIsSubmittedOnlyWhileItsClusterIdIsTheNext`.

@@ -1,5 +1,6 @@
 package io.kestrel.auditor;
 
+import java.io.UncheckedIOException;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.ProgressBar;
@@ -83,8 +84,23 @@ public final class BackupVerifier {
           "the entries have root=%s, expected the snapshot's root=%s; use another backup"
               .formatted(report.ledgerRoot(), snapshot.frontier().getRoot()));
     }
+    if (report.resumed() != null) {
+      verifyChecksums(report.resumed().firstReadPosition());
+    }
     previouslyProved = backup.selectStoredConfigurations(proved);
     return verifyProofs(previouslyProved) ? Backup.listConfigurations(snapshot) : proved;
+  }
+
+  /** An earlier audit has passed these files, which may have been damaged since. */
+  private void verifyChecksums(long end) {
+    try {
+      backup.verifyChecksums(end);
+    } catch (DecodeException | VerificationException | UncheckedIOException exception) {
+      throw new CommandFailure(
+          "%s is damaged: %s; create a new backup in another directory"
+              .formatted(backup.getDirectory(), exception.getMessage()),
+          exception);
+    }
   }
 
   private static long countEpochs(List<Configuration> configurations) {

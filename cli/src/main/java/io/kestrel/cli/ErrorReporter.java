@@ -2,6 +2,7 @@ package io.kestrel.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.regex.Pattern;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.pkcs11.HsmException;
 import io.kestrel.command.CommandFailure;
@@ -28,6 +29,12 @@ import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Turns an exception into a message and an exit code. Only a defect gets a stack trace. */
 final class ErrorReporter implements IParameterExceptionHandler, IExecutionExceptionHandler {
+  /** The JDK gives ENOSPC, EDQUOT, EIO, EROFS, EMFILE and ENFILE no class of their own. */
+  private static final Pattern SYSTEM_FAULT =
+      Pattern.compile(
+          "No space left on device|(Disk q|Disc q|Q)uota exceeded|(Input/output|I/O) error"
+              + "|Read-only file system|Too many open files.*");
+
   @Override
   public int handleParseException(ParameterException exception, String[] arguments) {
     CommandLine command = exception.getCommandLine();
@@ -69,7 +76,7 @@ final class ErrorReporter implements IParameterExceptionHandler, IExecutionExcep
           report(cause, output);
       case UncheckedIOException e -> printError(output, e.getMessage(), ExitCode.SOFTWARE);
       case FileSystemException e when e.getReason() != null ->
-          printError(output, e.getMessage(), ExitCode.USAGE);
+          printError(output, e.getMessage(), SYSTEM_FAULT.matcher(e.getReason()).matches() ? ExitCode.SOFTWARE : ExitCode.USAGE);
       case NoSuchFileException e ->
           printError(output, e.getFile() + ": no such file or directory", ExitCode.USAGE);
       case NotDirectoryException e ->

@@ -1,5 +1,6 @@
 package io.kestrel.cli;
 
+import java.util.Locale;
 import io.kestrel.auditor.AuditCommand;
 import io.kestrel.auditor.LedgerCommand;
 import io.kestrel.cli.bootstrap.BootstrapCommand;
@@ -124,6 +125,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // File names, files and output need ASCII digits.
+    Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
     DnsCache.limitTtl();
     if (arguments.length > 0 && CONNECTING_COMMANDS.contains(arguments[0])) {
       LibraryPreloader.startLoading();

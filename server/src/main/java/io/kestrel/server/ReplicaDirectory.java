@@ -1,5 +1,7 @@
 package io.kestrel.server;
 
+import java.util.stream.Stream;
+import java.io.UncheckedIOException;
 import io.kestrel.core.replica.Replica;
 import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.protocol.crypto.Ed25519;
@@ -82,10 +84,22 @@ public record ReplicaDirectory(Path path) {
             epochKeys.isEmpty() ? null : options.clusterId());
     requireUninitialized();
     DurableDirectories.createDirectories(path);
+    // Of concurrent calls, only one creates this file.
     KeyFiles.writePrivateKey(path.resolve(IDENTITY_KEY_FILE), identityKey);
+    try {
+      writeOtherFiles(options, memberFile, epochKeys);
+    } catch (IOException | RuntimeException exception) {
+      deleteReplicaFiles();
+      throw exception;
+    }
+    return memberFile;
+  }
+
+  private void writeOtherFiles(Options options, MemberFile memberFile, List<PrivateKey> epochKeys)
+      throws IOException {
     if (memberFile.isFirstVoter()) {
       formatFirstVoter(epochKeys);
-      DataOwnership.labelFirstVoter(getDataDirectory(), member.identityKey());
+      DataOwnership.labelFirstVoter(getDataDirectory(), memberFile.member().identityKey());
     }
     Files.writeString(
         getConfigurationFile(),
@@ -94,17 +108,31 @@ public record ReplicaDirectory(Path path) {
         StandardOpenOption.SYNC);
     memberFile.write(getMemberFile());
     DurableDirectories.syncDirectory(path);
-    return memberFile;
   }
 
-  private void requireUninitialized() {
-    List<Path> files =
-        List.of(
+  private List<Path> listReplicaFiles() {
+    return List.of(
             path.resolve(IDENTITY_KEY_FILE),
             getConfigurationFile(),
             getMemberFile(),
             getDataDirectory());
-    for (Path file : files) {
+  }
+
+  /** Undoes a failed {@link #initialize}, which had found none of these files. */
+  private void deleteReplicaFiles() throws IOException {
+    for (Path file : listReplicaFiles().reversed()) {
+      if (Files.exists(file)) {
+        try (Stream<Path> paths = Files.walk(file)) {
+          for (Path created : paths.toList().reversed()) {
+            Files.delete(created);
+          }
+        }
+      }
+    }
+  }
+
+  private void requireUninitialized() {
+    for (Path file : listReplicaFiles()) {
       if (Files.exists(file)) {
         throw new InputException(
             file + " exists, expected a directory without a replica; choose another directory");

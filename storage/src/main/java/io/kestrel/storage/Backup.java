@@ -1,5 +1,7 @@
 package io.kestrel.storage;
 
+import io.kestrel.core.store.PositionRange;
+import io.kestrel.storage.entries.SegmentTasks;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.core.sync.snapshot.SnapshotCertificate;
 import io.kestrel.protocol.VerificationException;
@@ -162,10 +164,7 @@ public final class Backup {
   /** Does the same, but reads no proof that precedes one of the {@code verified} configurations. */
   public List<String> verifyProofs(Hash networkId, List<Configuration> verified, Runnable onProof) {
     try (ProofFileReader reader = openProofs(verified.isEmpty())) {
-      if (reader.hasDamage()) {
-        throw new VerificationException(
-            "the configuration proofs in " + directory + " are damaged");
-      }
+      requireIntact(reader);
       return visitProofs(networkId, reader, verified, _ -> onProof.run());
     }
   }
@@ -244,6 +243,25 @@ public final class Backup {
       throw new IOException(
           "%s lacks the file with position=%d; use another backup, or create a new one"
               .formatted(directory, position));
+    }
+  }
+
+  /**
+   * Checks the checksums of the configuration proofs, and of the entries below {@code end}, on all
+   * cores.
+   *
+   * @throws VerificationException if a file is damaged
+   */
+  public void verifyChecksums(long end) {
+    try (ProofFileReader reader = openProofs(/* readsAllProofs= */ true)) {
+      requireIntact(reader);
+    }
+    SegmentScanner.verifyChecksums(openEntries(), end);
+  }
+
+  private void requireIntact(ProofFileReader reader) {
+    if (reader.hasDamage()) {
+      throw new VerificationException("the configuration proofs in " + directory + " are damaged");
     }
   }
 

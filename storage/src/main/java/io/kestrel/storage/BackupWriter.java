@@ -67,7 +67,8 @@ public final class BackupWriter {
   public BackupPrefix extendCopy(Path target) throws IOException {
     FileSystemDirectory root = new FileSystemDirectory(target);
     DataLabel label = DataLabel.read(root);
-    if (label.networkId() == null || label.identityKey() != null || FileStorage.hasLog(target)) {
+    if ((label.networkId() == null && !isUnlabelledBackup(target))
+        || label.identityKey() != null || FileStorage.hasLog(target)) {
       return writeCopy(target, /* requiresAllProofs= */ true);
     }
     new DataOwnership(target).requireNetwork(networkId);
@@ -88,6 +89,12 @@ public final class BackupWriter {
               SegmentLayout.DEFAULT.getSegmentStart(snapshot.frontier().getSize()),
               Backup.listConfigurations(snapshot));
     }
+  }
+
+  /** Version 0.1.0 wrote no label, so only the snapshot names the network. */
+  private static boolean isUnlabelledBackup(Path directory) {
+    Backup backup = Backup.find(directory);
+    return backup != null && backup.findNetworkId() != null;
   }
 
   private void requireExtensible(Backup previous, Path target) throws IOException {

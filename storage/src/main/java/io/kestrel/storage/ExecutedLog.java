@@ -1,5 +1,6 @@
 package io.kestrel.storage;
 
+import java.util.stream.IntStream;
 import io.kestrel.core.replica.OfflineExecution;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.WriteAheadLog;
@@ -98,6 +99,15 @@ record ExecutedLog(List<byte[]> entries, TreeHead head, UncommittedEntries uncom
       proofDirectory.listFiles("").forEach(proofDirectory::delete);
       FileOperation.run("delete", proofDirectory.path(), () -> Files.delete(proofDirectory.path()));
     }
+  }
+
+  ExecutedLog internEntries(LoggedEntryPool pool) {
+    long firstPosition = head.size() - entries.size();
+    return new ExecutedLog(
+        IntStream.range(0, entries.size())
+            .mapToObj(index -> pool.internEntry(firstPosition + index, entries.get(index)))
+            .toList(),
+        head, uncommitted, hasGap);
   }
 
   static Consumer<WriteAheadLog.RecordVisitor> createLogScanner(Path directory) {

@@ -25,7 +25,7 @@ import java.util.Set;
  * @param uncommitted the uncommitted entries of each log that continues {@code head}
  */
 public record JoinedLedger(
-    String name, TreeHead head, SurvivingEntries entries, boolean endsAtIntactLog, List<UncommittedEntries> uncommitted) {
+    String name, TreeHead head, SurvivingEntries entries, boolean endsAtIntactLog, List<UncommittedEntries> uncommitted, List<RecoverySource> sources) {
   /** Takes {@code locks} and {@code certifiedHeads} as each of the {@code sources} did. */
   public static JoinedLedger joinSources(
       Genesis genesis,
@@ -83,7 +83,7 @@ public record JoinedLedger(
     }
     return new JoinedLedger(
         String.join(" + ", names), extended, entries, intactLogEnd == extended.size(),
-        uncommitted.stream().filter(suffix -> suffix.extendHead(extended) != null).toList());
+        uncommitted.stream().filter(suffix -> suffix.extendHead(extended) != null).toList(), sources);
   }
 
   /** Returns this ledger with the longest of its uncommitted continuations. */
@@ -100,13 +100,16 @@ public record JoinedLedger(
         requireNonNull(longest.extendHead(head)),
         new SurvivingEntries(copies),
         endsAtIntactLog,
-        List.of());
+        List.of(), sources);
   }
 
   /** Visits the unverified entries from {@code firstPosition} on that any source has, with gaps. */
   public void visitLaterEntries(long firstPosition, EntryVisitor visitor) {
-    PositionRange range = new PositionRange(firstPosition, Long.MAX_VALUE);
-    entries.visitCopies(range, visitor);
+    if (firstPosition < head.size()) {
+      entries.scanRange(new PositionRange(firstPosition, head.size()), visitor);
+    }
+    PositionRange range = new PositionRange(head.size(), Long.MAX_VALUE);
+    sources.forEach(source -> new SurvivingEntries(source.listCopies()).visitCopies(range, visitor));
     uncommitted.forEach(suffix -> suffix.visitEntries(range, visitor));
   }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.cli.operator;
 
+import org.jspecify.annotations.Nullable;
 import io.kestrel.client.ReplicaReport;
 import io.kestrel.client.admin.MembershipViews;
 import io.kestrel.command.CommandFailure;
@@ -25,14 +26,22 @@ import picocli.CommandLine.Mixin;
     description = "List a region's members and requested changes.",
     footer = "%nExample:%n  kestrel member list --region lagos --profile operator.toml")
 final class MemberListCommand implements Callable<Integer> {
+  /** {@code complete} is null for a retiring member, which reports to no operator. */
   private record MemberRow(
       String name,
       String role,
-      boolean complete,
+      @Nullable Boolean complete,
       boolean responsive,
       String peerAddress,
       String apiAddress,
-      PublicKey identityKey) {}
+      PublicKey identityKey) {
+    String formatHistory() {
+      if (complete == null) {
+        return "unknown";
+      }
+      return complete ? "complete" : "incomplete";
+    }
+  }
 
   private record ChangeRow(
       long position, String added, String removed, String moved, String waitReason) {}
@@ -90,7 +99,7 @@ final class MemberListCommand implements Callable<Integer> {
     return new MemberRow(
         member.name(),
         status.getRole().name().replace("MEMBER_ROLE_", "").toLowerCase(Locale.ROOT),
-        status.getComplete() && !backfillingNames.contains(member.name()),
+        status.getRole() == MemberStatus.MemberRole.MEMBER_ROLE_RETIRING ? null : Boolean.valueOf(status.getComplete() && !backfillingNames.contains(member.name())),
         status.getResponsive(),
         member.peerAddress(),
         member.apiAddress(),
@@ -112,7 +121,7 @@ final class MemberListCommand implements Callable<Integer> {
       members.addRow(
           row.name(),
           row.role(),
-          row.complete() ? "complete" : "incomplete",
+          row.formatHistory(),
           row.responsive() ? "yes" : "no",
           row.peerAddress(),
           row.apiAddress());

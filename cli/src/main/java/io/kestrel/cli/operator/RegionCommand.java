@@ -121,7 +121,13 @@ public final class RegionCommand {
         throw new InputException(
             "the member files have cluster_id=" + clusterIds + ", expected the same in all");
       }
-      addedClusterId = clusterIds.isEmpty() ? null : clusterIds.getFirst();
+      if (clusterIds.isEmpty()) {
+        throw new InputException(
+            "the member files have no cluster_id, so the region could get another ID than its"
+                + " replicas have; copy the line cluster_id from each replica.toml to the top of its"
+                + " member.toml");
+      }
+      addedClusterId = clusterIds.getFirst();
       boolean signsId =
           session.getAdministrator().getMembership().getRulesVersion()
               >= OperationType.ADD_REGION_WITH_ID.getFirstRulesVersion();

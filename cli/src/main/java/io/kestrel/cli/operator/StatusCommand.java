@@ -48,11 +48,12 @@ public final class StatusCommand implements Callable<Integer> {
    *
    * @param isComplete false if regions may be missing from {@code statuses}
    * @param newerRegion a region that has executed a later set of regions, if any
+   * @param isDisputed whether any voter reports a later set of regions
    */
   private record Poll(
-      List<RegionStatus> statuses, boolean isComplete, @Nullable String newerRegion) {
+      List<RegionStatus> statuses, boolean isComplete, @Nullable String newerRegion, boolean isDisputed) {
     Poll(List<RegionStatus> statuses, boolean isComplete) {
-      this(statuses, isComplete, null);
+      this(statuses, isComplete, null, false);
     }
 
     boolean satisfies(Predicate<RegionStatus> condition) {
@@ -146,9 +147,36 @@ public final class StatusCommand implements Callable<Integer> {
   private Poll pollNetwork(
       String homeRegion, List<String> genesisRegions, RegionSessions sessions) {
     Poll poll = pollListedRegions(homeRegion, genesisRegions, sessions);
-    return poll.newerRegion() == null
-        ? poll
-        : pollListedRegions(poll.newerRegion(), genesisRegions, sessions);
+    if (poll.newerRegion() != null) {
+      return pollListedRegions(poll.newerRegion(), genesisRegions, sessions);
+    }
+    if (!poll.isDisputed()) {
+      return poll;
+    }
+    // Only a current read tells a correct voter's report from a lie.
+    OperatorSession.Listing current =
+        sessions.getSession(homeRegion).readMembership(options.output);
+    Poll confirmed = pollView(current.value(), homeRegion, sessions);
+    return new Poll(confirmed.statuses(), confirmed.isComplete() && !current.isStale());
+  }
+
+  private Poll pollView(Membership view, String homeRegion, RegionSessions sessions) {
+      List<String> regions =
+          view.getClustersList().stream()
+              .filter(cluster -> cluster.getState() == ClusterMembership.State.STATE_ACTIVE)
+              .map(ClusterMembership::getName)
+              .toList();
+      List<RegionStatus> statuses =
+          pollRegions(sessions, regions).stream()
+              .map(status -> status.requireNetworkEpoch(view.getNetworkEpoch()))
+              .toList();
+      String newerRegion =
+          statuses.stream()
+              .filter(status -> status.confirmsNetworkEpochAfter(view.getNetworkEpoch()))
+              .map(RegionStatus::region)
+              .min(Comparator.comparing(homeRegion::equals))
+              .orElse(null);
+      return new Poll(statuses, newerRegion == null, newerRegion, statuses.stream().anyMatch(status -> status.countNetworkEpochsAfter(view.getNetworkEpoch()) > 0));
   }
 
   private Poll pollListedRegions(
@@ -172,23 +200,7 @@ public final class StatusCommand implements Callable<Integer> {
                   }
                 });
     try {
-      Membership view = options.timeout.await(membership);
-      List<String> regions =
-          view.getClustersList().stream()
-              .filter(cluster -> cluster.getState() == ClusterMembership.State.STATE_ACTIVE)
-              .map(ClusterMembership::getName)
-              .toList();
-      List<RegionStatus> statuses =
-          pollRegions(sessions, regions).stream()
-              .map(status -> status.requireNetworkEpoch(view.getNetworkEpoch()))
-              .toList();
-      String newerRegion =
-          statuses.stream()
-              .filter(status -> status.confirmsNetworkEpochAfter(view.getNetworkEpoch()))
-              .map(RegionStatus::region)
-              .min(Comparator.comparing(homeRegion::equals))
-              .orElse(null);
-      return new Poll(statuses, newerRegion == null, newerRegion);
+      return pollView(options.timeout.await(membership), homeRegion, sessions);
     } catch (CommandFailure exception) {
       if (exception.getCause() instanceof KestrelException cause
           && cause.getCode() == ErrorCode.UNKNOWN_KEY) {

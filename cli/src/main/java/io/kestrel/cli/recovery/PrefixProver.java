@@ -2,6 +2,7 @@ package io.kestrel.cli.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.storage.LoggedEntryPool;
 import io.kestrel.storage.UncommittedEntries;
 import io.kestrel.storage.SurvivingEntries;
 import io.kestrel.auditor.Finding;
@@ -136,10 +137,11 @@ final class PrefixProver {
           () -> Optional.ofNullable(RecoverySource.findLock(directory)).ifPresent(locks::add));
     }
     Set<TreeHead> certifiedHeads = claims.stream().map(Claim::head).collect(Collectors.toSet());
+    LoggedEntryPool pool = new LoggedEntryPool();
     for (Path directory : directories) {
       runStep(
           directory.toString(),
-          () -> addSource(new RecoverySource(directory, genesis, locks, certifiedHeads)));
+          () -> addSource(new RecoverySource(directory, genesis, locks, certifiedHeads, pool)));
     }
     longest = JoinedLedger.joinSources(genesis, sources, locks, certifiedHeads);
     if (keepsUncommitted) {

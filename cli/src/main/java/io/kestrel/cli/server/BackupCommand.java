@@ -79,7 +79,8 @@ public final class BackupCommand {
           epochs);
     }
 
-    String formatText(String summary) {
+    /** {@code skippedFormat} takes the description of what was skipped. */
+    String formatText(String summary, String skippedFormat) {
       String text =
           "%s\nsize: %d\nroot: %s\ntime: %s\ncertified: %s"
               .formatted(
@@ -99,8 +100,7 @@ public final class BackupCommand {
                       .formatted(clusterId, epoch)));
       return skipped.isEmpty()
           ? text
-          : "%s\nNot reread: %s.\nOnly 'kestrel backup verify' without --state-directory checks this copy of them."
-              .formatted(text, String.join("; ", skipped));
+          : text + "\n" + skippedFormat.formatted(String.join("; ", skipped));
     }
   }
 
@@ -150,7 +150,7 @@ public final class BackupCommand {
                     isIncremental
                         ? writer.extendCopy(directory)
                         : writer.writeCopy(directory, /* requiresAllProofs= */ true)));
-    String text = result.formatText("Wrote the backup to " + directory + ".");
+    String text = result.formatText("Wrote the backup to " + directory + ".", "Not reread: %s.\n'kestrel backup verify' checks this copy of them.");
     if (staleness != null && isRunning) {
       throw new CommandFailure(
           "wrote %s, but %s; unless this machine's clock is wrong, the replica has left or does not execute, so back up a current one"
@@ -263,7 +263,7 @@ public final class BackupCommand {
         Json.createTree(result).putPOJO("key_findings", keyFindings),
         keyFindings.stream()
             .map(finding -> "\nWarning: " + finding.formatWarning())
-            .collect(Collectors.joining("", result.formatText(summary), "")));
+            .collect(Collectors.joining("", result.formatText(summary, "Only compared with their checksums: %s."), "")));
   }
 
   private interface CopyStep {

@@ -4,6 +4,7 @@ import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.crypto.Hash;
@@ -138,6 +139,11 @@ class MemberCommandsTest extends OperatorTestBase {
     Files.writeString(pinFile, pins.substring(0, pins.length() / 2));
     assertThatThrownBy(() -> runCommand(network.addProfile("member", "list")))
         .hasMessageContaining("pins.txt: line 2");
+
+    Files.writeString(pinFile, pins);
+    Files.setPosixFilePermissions(pinFile, PosixFilePermissions.fromString("rw-rw-rw-"));
+    assertThatThrownBy(() -> runCommand(network.addProfile("member", "list")))
+        .hasMessageContaining("any user can change it");
   }
 
   @Test
@@ -147,6 +153,7 @@ class MemberCommandsTest extends OperatorTestBase {
     network.runApprovedCommand(
         "member", "replace", "lagos-1", startLearner("lagos-5"), "--no-wait");
     waitUntil(() -> listMembers().contains("retiring"));
+    assertThat(listMembers()).containsPattern("retiring +unknown");
 
     assertThatThrownBy(() -> network.runApprovedCommand("member", "remove", "lagos-1", "--no-wait"))
         .hasMessageContaining("Keep its disk");

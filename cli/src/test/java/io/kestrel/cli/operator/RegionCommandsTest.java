@@ -4,6 +4,7 @@ import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.ConcurrentHashMap;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
@@ -61,6 +62,57 @@ class RegionCommandsTest extends OperatorTestBase {
     assertFailure(1, "lagos is retired", network.addProfile("move", "leader", "--region=lagos"));
     assertFailure(1, "lagos is retired", network.addProfile("member", "list", "--region=lagos"));
     assertThat(runCommand(network.addProfile("status", "--wait=2m"))).doesNotContain("lagos");
+  }
+
+  @Test
+  void replicaOfARetiredRegionNamesTheRetirementAndIsNoVoter() throws Exception {
+    addNairobi();
+    network.runApprovedCommand("region", "retire", "lagos", "--successor=nairobi", "--region=nairobi");
+
+    waitUntil(() -> fetchPage("lagos-1", "/readyz").body().contains("region=lagos is retired"));
+
+    assertThat(fetchPage("lagos-1", "/metrics").body()).contains("\nkestrel_is_voter 0");
+    assertThat(fetchPage("nairobi-1", "/metrics").body()).contains("\nkestrel_is_voter 1");
+  }
+
+  /** Each voter's first view is old, and only one voter reports the later network epoch. */
+  @Test
+  void statusConfirmsItsViewIfOneVoterReportsALaterOne() throws Exception {
+    addNairobi();
+    Set<String> pendingNames = ConcurrentHashMap.newKeySet();
+    List<String> names = List.of("lagos-1", "lagos-2", "lagos-3", "lagos-4");
+    AtomicBoolean hidesEpoch = new AtomicBoolean();
+    for (String name : names) {
+      restartReplica(
+          name,
+          createEditingHooks(
+              frame -> {
+                if (frame.hasMembership() && pendingNames.remove(name)) {
+                  frame.getMembershipBuilder().setNetworkEpoch(0).removeClusters(1);
+                } else if (frame.hasOperatorStatus() && hidesEpoch.get() && !name.equals("lagos-1")) {
+                  String details = frame.getOperatorStatus().getDetailsJson();
+                  frame
+                      .getOperatorStatusBuilder()
+                      .setDetailsJson(details.replaceAll("network_epoch\\D+\\d+", "network_epoch\":0"));
+                }
+              }));
+    }
+    runCommand(network.addProfile("status", "--wait=2m"));
+    pendingNames.addAll(names);
+    hidesEpoch.set(true);
+
+    assertThat(CommandResult.runCommand(network.addProfile("status")).output()).contains("nairobi-1");
+  }
+
+  @Test
+  void refusesRegionWhoseMemberFilesNameNoClusterId() throws Exception {
+    List<Path> memberFiles = createNairobiReplicas("nairobi", 1);
+    for (Path file : memberFiles) {
+      Files.writeString(file, Files.readString(file).replace("cluster_id = 1\n", ""));
+    }
+
+    assertThatThrownBy(() -> proposeNairobi("first", memberFiles, network.createKey("nairobi")))
+        .hasMessageContaining("no cluster_id");
   }
 
   @Test

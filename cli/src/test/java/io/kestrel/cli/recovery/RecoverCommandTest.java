@@ -3,6 +3,7 @@ package io.kestrel.cli.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.storage.LoggedEntryPool;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.SoftHsmToken;
 import io.kestrel.cli.training.EmbeddedNetwork;
@@ -309,10 +310,25 @@ class RecoverCommandTest {
     }
   }
 
+  @Test
+  void keepsOneCopyOfAnEntryThatSeveralLogsHave(@TempDir Path directory) throws IOException {
+    Genesis genesis = GenesisFile.read(old.getGenesisFile());
+    LoggedEntryPool pool = new LoggedEntryPool();
+    List<byte[]> entries = new ArrayList<>();
+    for (String name : NAMES.subList(0, 2)) {
+      copyUntilLastLock(old.getFile("late/" + name), directory.resolve(name));
+      new RecoverySource(directory.resolve(name), genesis, List.of(), Set.of(), pool)
+          .openEntries()
+          .scanRange(new PositionRange(0, 1), (_, entry) -> entries.add(entry));
+    }
+
+    assertThat(entries.getLast()).isSameAs(entries.getFirst());
+  }
+
   private List<byte[]> readEntries(long size) throws IOException {
     List<byte[]> entries = new ArrayList<>();
     Genesis genesis = GenesisFile.read(old.getGenesisFile());
-    new RecoverySource(old.getFile("late/lagos-1"), genesis, List.of(), Set.of())
+    new RecoverySource(old.getFile("late/lagos-1"), genesis, List.of(), Set.of(), new LoggedEntryPool())
         .openEntries()
         .scanRange(new PositionRange(0, size), (_, entry) -> entries.add(entry));
     return entries;
@@ -650,7 +666,7 @@ class RecoverCommandTest {
                                                     old.getFile(name + "/data"),
                                                     genesis,
                                                     List.of(),
-                                                    Set.of()))
+                                                    Set.of(), new LoggedEntryPool()))
                                         .getHead())
                             .distinct()
                             .count()

@@ -184,18 +184,27 @@ class BackupCommandTest {
     Object[] verification = {
       "backup", "verify", copy, "--genesis", network.getGenesisFile(), "--state-directory", state
     };
-    assertThat(runCommand(verification)).doesNotContain("Not reread");
+    assertThat(runCommand(verification)).doesNotContain("Only compared");
 
     assertThat(extendBackup(copy).output().contains("Not reread: the entries below position 65536"))
         .isEqualTo(backupIndex == 1);
 
     assertThat(runCommand(verification)).contains("certified: yes").doesNotContain("proofs of");
     assertThat(runCommand(verification))
-        .contains("Not reread: the configuration proofs of cluster 0 below epoch");
+        .contains("Only compared with their checksums: the configuration proofs of cluster 0 below epoch");
     assertThat(runCommand("backup", "verify", copy, "--genesis", network.getGenesisFile()))
-        .doesNotContain("Not reread");
+        .doesNotContain("Only compared");
     assertThat(Backup.open(copy).getSnapshot().sequence())
         .isGreaterThanOrEqualTo(Backup.open(backup).getSnapshot().sequence());
+  }
+
+  @Test
+  void extendsABackupWithoutALabel(@TempDir Path copy) throws IOException {
+    PathUtils.copyDirectory(earlierBackups.getLast(), copy);
+    Files.delete(copy.resolve("label"));
+
+    assertThat(extendBackup(copy).output()).contains("Not reread: the entries below position 65536");
+    runCommand("backup", "verify", copy, "--genesis", network.getGenesisFile());
   }
 
   @Test

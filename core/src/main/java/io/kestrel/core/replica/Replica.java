@@ -1,5 +1,7 @@
 package io.kestrel.core.replica;
 
+import io.kestrel.ledger.ClusterStatus;
+import io.kestrel.ledger.ClusterState;
 import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.core.api.ClientService;
 import io.kestrel.core.chain.Chain;
@@ -284,9 +286,7 @@ public final class Replica {
         state.ledger.getRulesVersion(),
         Rules.LATEST,
         TimeUnit.NANOSECONDS.toMillis(ordering.availability.getUnorderedNanos()),
-        divergence.getStatus() == DivergenceStatus.DIVERGED
-            ? DIVERGED
-            : ordering.availability.findRefusal(),
+        findWriteRefusal(),
         api.getCommitLatency(),
         getSyncStatus(),
         membership.getStatus(),
@@ -296,6 +296,16 @@ public final class Replica {
         ordering.evidence.listAccusations().stream()
             .map(accusation -> accusation.member().name())
             .toList());
+  }
+
+  private @Nullable Refusal findWriteRefusal() {
+    if (divergence.getStatus() == DivergenceStatus.DIVERGED) {
+      return DIVERGED;
+    }
+    ClusterState cluster = state.ledger.findCluster(clusterId);
+    return cluster != null && cluster.getStatus() == ClusterStatus.RETIRED
+        ? new Refusal(RefusalCode.NOT_READY, "region=" + cluster.getName() + " is retired")
+        : ordering.availability.findRefusal();
   }
 
   /** An empty ledger has no gap, but is the whole history only on a disk that may vote. */

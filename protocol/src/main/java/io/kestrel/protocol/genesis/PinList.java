@@ -1,5 +1,8 @@
 package io.kestrel.protocol.genesis;
 
+import static java.util.Objects.requireNonNull;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFileAttributes;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.file.InvalidFileException;
@@ -29,8 +32,11 @@ public record PinList(List<Configuration> configurations) {
   /** Reads the file beside {@code genesisFile}. The list is empty if there is none. */
   public static PinList readBeside(Path genesisFile, Genesis genesis) throws IOException {
     Path file = genesisFile.resolveSibling(FILE_NAME);
-    List<String> lines =
-        Files.exists(file) ? Files.readAllLines(file, StandardCharsets.ISO_8859_1) : List.of();
+    if (!Files.exists(file)) {
+      return new PinList(List.of());
+    }
+    requireProtection(file, genesisFile);
+    List<String> lines = Files.readAllLines(file, StandardCharsets.ISO_8859_1);
     List<Configuration> configurations = new ArrayList<>();
     for (int index = 0; index < lines.size(); index++) {
       String line = lines.get(index).replaceFirst("(?s)#.*", "").strip();
@@ -46,6 +52,30 @@ public record PinList(List<Configuration> configurations) {
       }
     }
     return new PinList(configurations);
+  }
+
+  /** In a shared directory, a user who cannot replace the genesis can still add a file. */
+  private static void requireProtection(Path file, Path genesisFile) throws IOException {
+    if (!file.getFileSystem().supportedFileAttributeViews().contains("posix")) {
+      return;
+    }
+    PosixFileAttributes attributes = Files.readAttributes(file, PosixFileAttributes.class);
+    Path directory = requireNonNull(file.toAbsolutePath().getParent());
+    if (attributes.permissions().contains(PosixFilePermission.OTHERS_WRITE)
+        && !isWritableByOthers(genesisFile)) {
+      throw new InvalidFileException(
+          file, "any user can change it, but it is trusted like the genesis; run chmod o-w on it");
+    }
+    if (isWritableByOthers(directory) && !attributes.owner().equals(Files.getOwner(genesisFile))) {
+      throw new InvalidFileException(
+          file,
+          "owner=%s, expected the owner of %s in a directory that any user can write; get it from the operators again, or move both"
+              .formatted(attributes.owner().getName(), genesisFile));
+    }
+  }
+
+  private static boolean isWritableByOthers(Path path) throws IOException {
+    return Files.getPosixFilePermissions(path).contains(PosixFilePermission.OTHERS_WRITE);
   }
 
   /** Ignores a line of another network, such as the one before a recovery. */

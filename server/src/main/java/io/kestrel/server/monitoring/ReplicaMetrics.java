@@ -1,5 +1,6 @@
 package io.kestrel.server.monitoring;
 
+import io.kestrel.ledger.MemberRole;
 import io.kestrel.core.divergence.DivergenceStatus;
 import io.kestrel.core.health.HealthStatus;
 import io.kestrel.core.proposal.OrderingStatus;
@@ -90,6 +91,10 @@ public final class ReplicaMetrics {
         "kestrel_ready",
         "Whether this replica accepts writes and votes.",
         status.findReadinessProblem() == null);
+    page.addFlag(
+        "kestrel_is_voter",
+        "Whether this replica's ledger lists it as a voter of an active region.",
+        status.ordering() != null && status.membership().role() == MemberRole.VOTER);
     page.addValue(
         "kestrel_ledger_entries", "The size of the executed ledger.", status.ledgerSize());
     page.addValue(

@@ -138,6 +138,35 @@ public final class SegmentScanner {
     return scanner.nextPosition;
   }
 
+  /**
+   * Checks every frame of the sealed files that start below {@code end}, without decoding any.
+   *
+   * @throws VerificationException if a file is damaged or truncated
+   */
+  public static void verifyChecksums(Directory directory, long end) {
+    SegmentTasks.runTasks(
+        SegmentFile.listSealedFiles(directory).stream()
+            .filter(file -> file.start() < end)
+            .map(file -> new PositionRange(file.start(), file.end()))
+            .toList(),
+        range -> verifyFrames(directory, IntactBlockScanner.formatFileName(range)),
+        _ -> {});
+  }
+
+  /** Returns the size of the file. */
+  private static long verifyFrames(Directory directory, String name) {
+    try (DiskFile content = directory.openForReading(name)) {
+      int[] lastFrameBytes = {0};
+      if (content == null
+          || RecordFile.visitFile(content, content.getSize(), frame -> lastFrameBytes[0] = frame.getRemaining())
+              != content.getSize()
+          || lastFrameBytes[0] != SegmentTrailer.BODY_BYTES) {
+        throw new VerificationException(name + " fails its checksums, or lacks its trailer");
+      }
+      return content.getSize();
+    }
+  }
+
   /** Returns the end of the last sealed file, from the names alone, as a total for progress. */
   public static long estimateEntryCount(Directory directory) {
     List<SegmentFile> files = SegmentFile.listSealedFiles(directory);

@@ -31,6 +31,52 @@ class RetiredGenesisClientTest extends MembershipScenario {
   @Test
   void paysAtTheSuccessorOfTheOnlyRegionOfTheGenesis() {
     replaceGenesisRegion();
+
+    assertNewClientExportsReceipts();
+  }
+
+  /** Only a region with a higher ID has signed the addition of the successor. */
+  @Test
+  void exportsReceiptsOfARegionThatBecameActiveAfterALaterOne() {
+    startNetwork(4);
+    var added = simulation.getOperator().addRegion("lagos", 4);
+    simulation.getReplicas(SUCCESSOR_ID).forEach(SimulatedReplica::kill);
+    assertThat(simulation.await("the addition", added, TIMEOUT)).isEqualTo(ResultCode.OK);
+    var _ = simulation.getOperator().addRegion("nairobi", 4);
+    simulation.getReplicas(SUCCESSOR_ID + 1).forEach(this::waitUntilVoting);
+    retireRegion(FRANKFURT, SUCCESSOR_ID + 1);
+    for (SimulatedReplica replica : simulation.getReplicas(SUCCESSOR_ID)) {
+      replica.start();
+    }
+    simulation.getReplicas(SUCCESSOR_ID).forEach(this::waitUntilVoting);
+    simulation.runFor(Duration.ofSeconds(5));
+    retireRegion(SUCCESSOR_ID + 1, SUCCESSOR_ID);
+
+    assertNewClientExportsReceipts();
+  }
+
+  @Test
+  void exportsReceiptsOfARegionThatItTrustsOnlyByAPin() {
+    replaceGenesisRegion();
+    int bankId = SimulatedBanks.getFirstBankId(FRANKFURT);
+    Transfer transfer = simulation.getBanks().createTransfer(bankId);
+    simulation.getBanks().recordSigned(transfer);
+    var pin = simulation.getNewestLedger().getConfiguration(SUCCESSOR_ID);
+    BankClient client =
+        simulation
+            .openCustomConnection("new-client", SUCCESSOR_ID, builder -> builder.pinnedConfiguration(pin))
+            .openBank(bankId, 0, Signer.create(FastSignatureScheme.INSTANCE, simulation.getKeys().getBankKey(bankId)));
+    Outcome outcome = simulation.await("the outcome", client.submit(transfer), TIMEOUT);
+
+    ReceiptFile file =
+        simulation.await("the export", client.exportReceipt(((Outcome.Saved) outcome).receipt()), TIMEOUT);
+
+    SigningContext signing =
+        new SigningContext(FastSignatureScheme.INSTANCE, simulation.getGenesis().getNetworkId());
+    assertThat(file.verify(signing, simulation.getGenesis()).configuration()).isEqualTo(pin);
+  }
+
+  private void assertNewClientExportsReceipts() {
     int bankId = SimulatedBanks.getFirstBankId(FRANKFURT);
     Transfer transfer = simulation.getBanks().createTransfer(bankId);
     simulation.getBanks().recordSigned(transfer);
@@ -127,9 +173,13 @@ class RetiredGenesisClientTest extends MembershipScenario {
   }
 
   private void retireGenesisRegion() {
-    var result = simulation.getOperator().retireRegion(FRANKFURT, SUCCESSOR_ID);
+    retireRegion(FRANKFURT, SUCCESSOR_ID);
+  }
+
+  private void retireRegion(int clusterId, int successorId) {
+    var result = simulation.getOperator().retireRegion(clusterId, successorId);
     assertThat(simulation.await("the retirement", result, TIMEOUT)).isEqualTo(ResultCode.OK);
     simulation.runFor(Duration.ofSeconds(5));
-    simulation.getReplicas(FRANKFURT).forEach(SimulatedReplica::kill);
+    simulation.getReplicas(clusterId).forEach(SimulatedReplica::kill);
   }
 }

@@ -71,7 +71,7 @@ final class EndorsementFetcher {
             callContext,
             router::findReadSession,
             FailoverCall.READ_TIMEOUT_NANOS,
-            new AdditionCall(exporter.getFirstConfiguration(clusterId)))
+            new AdditionCall(exporter, clusterId))
         .thenCompose(
             addition -> {
               Configuration first =
@@ -96,12 +96,12 @@ final class EndorsementFetcher {
   }
 
   /** Selects the statement of the oldest cluster, whose epoch a correct voter has reached. */
-  private record AdditionCall(Configuration added)
+  private record AdditionCall(ProofExporter exporter, int addedId)
       implements FailoverCall.Exchange<Certified<AdditionStatement>> {
     @Override
     public ClientFrame.Builder createFrame(ClusterSession session) {
       return ClientFrame.newBuilder()
-          .setGetAdditionProofs(GetAdditionProofs.newBuilder().setClusterId(added.clusterId()));
+          .setGetAdditionProofs(GetAdditionProofs.newBuilder().setClusterId(addedId));
     }
 
     @Override
@@ -118,13 +118,15 @@ final class EndorsementFetcher {
                   new CallFailedException(
                       ErrorCode.BEHIND,
                       "reply lacks an older cluster's proof of the addition of clusterId="
-                          + added.clusterId()));
+                          + addedId));
     }
 
     private boolean isUsable(ClusterSession session, AdditionStatement statement) {
       int signerId = statement.clusterId();
-      return statement.firstConfiguration().equals(added)
-          && signerId < added.clusterId()
+      return statement.getAddedClusterId() == addedId
+          && (!exporter.isAdditionKnown(addedId)
+              || statement.firstConfiguration().equals(exporter.getFirstConfiguration(addedId)))
+          && exporter.getActivationPosition(signerId) < exporter.getActivationPosition(addedId)
           && statement.epoch()
               <= session.computeLowerBound(
                   state ->

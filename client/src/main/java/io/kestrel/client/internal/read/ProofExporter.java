@@ -90,6 +90,9 @@ public final class ProofExporter {
   private CompletableFuture<ReceiptFile> createFile(
       CallContext callContext, Receipt receipt, boolean isCompact) {
     Checkpoint checkpoint = receipt.checkpoint().statement();
+    if (!isAdditionKnown(checkpoint.clusterId())) {
+      return createEndorsedFile(callContext, receipt, isCompact);
+    }
     return proveConfiguration(
         callContext,
         checkpoint.clusterId(),
@@ -145,20 +148,43 @@ public final class ProofExporter {
     if (checkpoint.clusterId() != clusterId) {
       return createFile(callContext, receipt, isCompact);
     }
-    return collectEpochs(callContext, clusterId, checkpoint.epoch(), isCompact)
-        .thenCombine(
-            endorsements.fetchChain(callContext, clusterId),
-            (proofs, chain) ->
-                new ReceiptFile(
-                    signing.networkId(),
-                    receipt,
-                    proofs,
-                    null,
-                    isCompact
-                        ? chain.stream()
-                            .map(step -> new Endorsement(step.addition(), List.of()))
-                            .toList()
-                        : chain));
+    return createEndorsedFile(callContext, receipt, isCompact);
+  }
+
+  /** Links the signers to the genesis without the receipt of their cluster's addition. */
+  private CompletableFuture<ReceiptFile> createEndorsedFile(
+      CallContext callContext, Receipt receipt, boolean isCompact) {
+    Checkpoint checkpoint = receipt.checkpoint().statement();
+    return endorsements
+        .fetchChain(callContext, checkpoint.clusterId())
+        .thenCompose(
+            chain -> {
+              if (isCompact) {
+                List<Endorsement> steps =
+                    chain.stream().map(step -> new Endorsement(step.addition(), List.of())).toList();
+                return CompletableFuture.completedFuture(
+                    new ReceiptFile(signing.networkId(), receipt, List.of(), null, steps));
+              }
+              Configuration first =
+                  chain.get(chain.size() - 1).addition().statement().firstConfiguration();
+              return collectProofs(callContext, first, checkpoint.epoch())
+                  .thenApply(proofs -> new ReceiptFile(signing.networkId(), receipt, proofs, null, chain));
+            });
+  }
+
+  /** Returns false for a cluster that this client does not know, or trusts only by a pin. */
+  boolean isAdditionKnown(int clusterId) {
+    return getActivationPosition(clusterId) < Long.MAX_VALUE;
+  }
+
+  /** Returns -1 for a cluster of the genesis, and {@link Long#MAX_VALUE} if it is unknown. */
+  long getActivationPosition(int clusterId) {
+    if (isInGenesis(clusterId)) {
+      return -1;
+    }
+    ClusterRecord cluster = trustedState.getState().findCluster(clusterId);
+    Receipt addition = cluster == null ? null : cluster.additionReceipt();
+    return addition == null ? Long.MAX_VALUE : addition.range().firstPosition();
   }
 
   Configuration getFirstConfiguration(int clusterId) {

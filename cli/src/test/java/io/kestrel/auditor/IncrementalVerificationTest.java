@@ -1,0 +1,48 @@
+package io.kestrel.auditor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.cli.CommandResult;
+import io.kestrel.storage.entries.IntactBlockScanner;
+import io.kestrel.storage.entries.SegmentLayout;
+import io.kestrel.support.GenesisFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The daily {@code backup verify} of a ledger that is longer than one ID run. */
+class IncrementalVerificationTest {
+  @Test
+  void findsDamageInAFileThatAnEarlierRunHasAudited(@TempDir Path directory) throws IOException {
+    SampleLedger sample = new SampleLedger();
+    while (sample.entries.size() < 280_000) {
+      sample.addTransfers(1000);
+    }
+    Path backup = directory.resolve("backup");
+    Path genesis = directory.resolve("genesis.toml");
+    sample.writeBackup(backup, /* isCertified= */ true);
+    GenesisFile.write(genesis, sample.genesis);
+    Object[] verification = {
+      "backup", "verify", backup, "--genesis", genesis, "--state-directory", directory.resolve("state")
+    };
+    assertThat(CommandResult.runCommand(verification).exitCode()).isZero();
+    assertThat(CommandResult.runCommand(verification).output())
+        .contains("the entries below position 262144");
+    Path file =
+        backup.resolve("entries", IntactBlockScanner.formatFileName(SegmentLayout.DEFAULT.getSegmentRange(1)));
+    byte[] intact = Files.readAllBytes(file);
+
+    for (int offset : new int[] {5_000, intact.length - 100}) {
+      byte[] damaged = intact.clone();
+      damaged[offset] ^= 1;
+      Files.write(file, damaged);
+
+      CommandResult result = CommandResult.runCommand(verification);
+
+      assertThat(result.errorOutput()).as("offset=%d", offset).contains("is damaged");
+      assertThat(result.exitCode()).isEqualTo(1);
+    }
+  }
+}
