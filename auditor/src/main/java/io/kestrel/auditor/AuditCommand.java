@@ -36,7 +36,9 @@ public final class AuditCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (LedgerSource source = openSource()) {
-      AuditReport report = auditOptions.auditLedger(source, /* allowsKeyFindings= */ false, output, (_, _, proved) -> proved);
+      AuditReport report =
+          auditOptions.auditLedger(
+              source, /* allowsKeyFindings= */ false, output, (_, _, proved) -> proved);
       output.print(Map.of("report", report), report.formatText());
       return ExitCode.OK;
     } catch (AuditFailure failure) {

@@ -1,6 +1,5 @@
 package io.kestrel.auditor;
 
-import java.io.UncheckedIOException;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.ProgressBar;
@@ -17,6 +16,7 @@ import io.kestrel.storage.DataOwnership;
 import io.kestrel.storage.FileStorage;
 import io.kestrel.support.InputException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -61,12 +61,17 @@ public final class BackupVerifier {
     try {
       // A backup must restore what the network has certified, even if that repeats a key.
       AuditReport report =
-          audit.auditLedger(DirectorySource.open(genesis, backup), backup.hasCertificate(), output, verifier::checkSnapshot);
+          audit.auditLedger(
+              DirectorySource.open(genesis, backup),
+              backup.hasCertificate(),
+              output,
+              verifier::checkSnapshot);
       return new VerifiedBackup(
           backup,
           new BackupPrefix(
               report.resumed() == null ? 0 : report.resumed().firstReadPosition(),
-              verifier.previouslyProved), report.keyFindings());
+              verifier.previouslyProved),
+          report.keyFindings());
     } catch (AuditFailure failure) {
       throw new CommandFailure(
           failure.getMessage()

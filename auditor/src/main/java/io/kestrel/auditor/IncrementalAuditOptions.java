@@ -20,7 +20,10 @@ public final class IncrementalAuditOptions {
   private @Nullable Path stateDirectory;
 
   AuditReport auditLedger(
-      LedgerSource source, boolean allowsKeyFindings, OutputOptions output, AuditOptions.FinalCheck finalCheck)
+      LedgerSource source,
+      boolean allowsKeyFindings,
+      OutputOptions output,
+      AuditOptions.FinalCheck finalCheck)
       throws IOException {
     return audit.auditLedger(source, stateDirectory, allowsKeyFindings, output, finalCheck);
   }

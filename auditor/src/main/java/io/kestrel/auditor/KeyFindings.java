@@ -6,8 +6,8 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /**
- * The earliest entries, and the last one, that record a key twice, or name one that no entry records. The replay does
- * not depend on keys, so an audit goes on after them. Thread-safe.
+ * The earliest entries, and the last one, that record a key twice, or name one that no entry
+ * records. The replay does not depend on keys, so an audit goes on after them. Thread-safe.
  */
 final class KeyFindings {
   static final int MAX_FINDING_COUNT = 1_000;

@@ -58,7 +58,14 @@ public final class StreamAudit {
           }
         };
     try {
-      return options.auditLedger(source, /* stateDirectory= */ null, /* allowsKeyFindings= */ true, output, (_, _, proved) -> proved).keyFindings();
+      return options
+          .auditLedger(
+              source,
+              /* stateDirectory= */ null,
+              /* allowsKeyFindings= */ true,
+              output,
+              (_, _, proved) -> proved)
+          .keyFindings();
     } catch (AuditFailure failure) {
       throw new VerificationException(String.valueOf(failure.getMessage()));
     }

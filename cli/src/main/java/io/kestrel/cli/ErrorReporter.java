@@ -2,7 +2,6 @@ package io.kestrel.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.regex.Pattern;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.pkcs11.HsmException;
 import io.kestrel.command.CommandFailure;
@@ -18,6 +17,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
@@ -76,7 +76,10 @@ final class ErrorReporter implements IParameterExceptionHandler, IExecutionExcep
           report(cause, output);
       case UncheckedIOException e -> printError(output, e.getMessage(), ExitCode.SOFTWARE);
       case FileSystemException e when e.getReason() != null ->
-          printError(output, e.getMessage(), SYSTEM_FAULT.matcher(e.getReason()).matches() ? ExitCode.SOFTWARE : ExitCode.USAGE);
+          printError(
+              output,
+              e.getMessage(),
+              SYSTEM_FAULT.matcher(e.getReason()).matches() ? ExitCode.SOFTWARE : ExitCode.USAGE);
       case NoSuchFileException e ->
           printError(output, e.getFile() + ": no such file or directory", ExitCode.USAGE);
       case NotDirectoryException e ->

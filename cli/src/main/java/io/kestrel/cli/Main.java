@@ -1,6 +1,5 @@
 package io.kestrel.cli;
 
-import java.util.Locale;
 import io.kestrel.auditor.AuditCommand;
 import io.kestrel.auditor.LedgerCommand;
 import io.kestrel.cli.bootstrap.BootstrapCommand;
@@ -40,6 +39,7 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.ServiceLoader;
 import java.util.Set;
 import picocli.CommandLine;

@@ -2,9 +2,9 @@ package io.kestrel.auditor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.cli.CommandResult;
 import io.kestrel.protocol.command.RegistryOperation.ResumeBank;
 import io.kestrel.protocol.command.RegistryOperation.SuspendBank;
-import io.kestrel.cli.CommandResult;
 import io.kestrel.storage.entries.IntactBlockScanner;
 import io.kestrel.storage.entries.SealedSegmentWriter;
 import io.kestrel.storage.entries.SegmentLayout;

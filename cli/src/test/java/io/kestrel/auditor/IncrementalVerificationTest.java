@@ -25,13 +25,20 @@ class IncrementalVerificationTest {
     sample.writeBackup(backup, /* isCertified= */ true);
     GenesisFile.write(genesis, sample.genesis);
     Object[] verification = {
-      "backup", "verify", backup, "--genesis", genesis, "--state-directory", directory.resolve("state")
+      "backup",
+      "verify",
+      backup,
+      "--genesis",
+      genesis,
+      "--state-directory",
+      directory.resolve("state")
     };
     assertThat(CommandResult.runCommand(verification).exitCode()).isZero();
     assertThat(CommandResult.runCommand(verification).output())
         .contains("the entries below position 262144");
     Path file =
-        backup.resolve("entries", IntactBlockScanner.formatFileName(SegmentLayout.DEFAULT.getSegmentRange(1)));
+        backup.resolve(
+            "entries", IntactBlockScanner.formatFileName(SegmentLayout.DEFAULT.getSegmentRange(1)));
     byte[] intact = Files.readAllBytes(file);
 
     for (int offset : new int[] {5_000, intact.length - 100}) {

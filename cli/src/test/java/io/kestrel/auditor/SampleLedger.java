@@ -1,14 +1,10 @@
 package io.kestrel.auditor;
 
-import io.kestrel.protocol.merkle.MerkleProof;
-import io.kestrel.core.sync.snapshot.SnapshotCertificate;
-import io.kestrel.protocol.receipt.Certified;
-import io.kestrel.protocol.receipt.Checkpoint;
-import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.core.merge.ExecutionPoint;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.core.sync.snapshot.SnapshotCertificate;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.ledger.LedgerSnapshot;
 import io.kestrel.protocol.batch.BatchHeader;
@@ -18,6 +14,7 @@ import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.MergeFields;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.IdRun;
 import io.kestrel.protocol.command.IdRunStatement;
@@ -43,7 +40,10 @@ import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.membership.SignatureSet;
 import io.kestrel.protocol.membership.VoterSignature;
 import io.kestrel.protocol.merkle.MerkleFrontier;
+import io.kestrel.protocol.merkle.MerkleProof;
 import io.kestrel.protocol.merkle.TreeHead;
+import io.kestrel.protocol.receipt.Certified;
+import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.storage.FileStorage;
@@ -199,11 +199,15 @@ final class SampleLedger {
       storage.getStorage().snapshots().write(snapshot.sequence(), snapshot.toBytes());
       if (isCertified) {
         Checkpoint checkpoint = new Checkpoint(0, 0, frontier.getSize(), frontier.getRoot());
-        storage.getStorage().snapshots().writeCertificate(
-            snapshot.sequence(),
-            new SnapshotCertificate(
-                new Certified<>(checkpoint, signByTwoVoters(Domain.CHECKPOINT, checkpoint)),
-                List.of(), MerkleProof.EMPTY));
+        storage
+            .getStorage()
+            .snapshots()
+            .writeCertificate(
+                snapshot.sequence(),
+                new SnapshotCertificate(
+                    new Certified<>(checkpoint, signByTwoVoters(Domain.CHECKPOINT, checkpoint)),
+                    List.of(),
+                    MerkleProof.EMPTY));
       }
     }
   }
@@ -215,7 +219,8 @@ final class SampleLedger {
                 index ->
                     new VoterSignature(
                         index,
-                        signing.sign(network.getEpochKeys("lagos-" + index).getFirst(), domain, statement)))
+                        signing.sign(
+                            network.getEpochKeys("lagos-" + index).getFirst(), domain, statement)))
             .toList());
   }
 

@@ -50,11 +50,18 @@ class HostEnvironmentTest {
   @ValueSource(ints = {0, 1})
   void initCanBeRepeatedAfterAFailedWrite(int maxBlockCount) throws Exception {
     Object[] arguments = {
-      "init", "--directory", directory, "--region=lagos", "--name=lagos-1", "--first-voter",
-      "--peer-address=localhost:1", "--api-address=localhost:2"
+      "init",
+      "--directory",
+      directory,
+      "--region=lagos",
+      "--name=lagos-1",
+      "--first-voter",
+      "--peer-address=localhost:1",
+      "--api-address=localhost:2"
     };
 
-    assertThat(runInShell("set -o posix; ulimit -f " + maxBlockCount, arguments)).contains("File too large");
+    assertThat(runInShell("set -o posix; ulimit -f " + maxBlockCount, arguments))
+        .contains("File too large");
 
     assertThat(directory).isEmptyDirectory();
     assertThat(CommandResult.runCommand(arguments).exitCode()).isZero();
@@ -66,8 +73,13 @@ class HostEnvironmentTest {
 
     String output =
         runInShell(
-            "export JAVA_TOOL_OPTIONS='-Duser.language=ar -Duser.country=EG -Dstderr.encoding=UTF-8'",
-            "recover", "inspect", "--genesis", file, directory);
+            "export JAVA_TOOL_OPTIONS='-Duser.language=ar -Duser.country=EG"
+                + " -Dstderr.encoding=UTF-8'",
+            "recover",
+            "inspect",
+            "--genesis",
+            file,
+            directory);
 
     assertThat(output).contains("expected").doesNotContainPattern("[\\u0660-\\u0669]");
   }
@@ -75,7 +87,8 @@ class HostEnvironmentTest {
   private static String runInShell(String setup, Object... arguments)
       throws IOException, InterruptedException {
     List<String> command =
-        new ArrayList<>(List.of("bash", "-c", "export LC_ALL=C.UTF-8; " + setup + " && exec \"$@\"", "bash"));
+        new ArrayList<>(
+            List.of("bash", "-c", "export LC_ALL=C.UTF-8; " + setup + " && exec \"$@\"", "bash"));
     command.addAll(KestrelProcess.createCommand(arguments));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);

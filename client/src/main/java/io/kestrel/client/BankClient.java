@@ -164,8 +164,21 @@ public final class BankClient extends AccountReader {
   public CompletableFuture<Outcome> submitWhile(Transfer transfer, BooleanSupplier sendCondition) {
     requireSubmittable(requireNonNull(transfer, "transfer"));
     requireNonNull(sendCondition, "sendCondition");
-    return core.getAddedIdLinker().submitLinked(getBankId(), transfer, keyPolicy, (linked, policy) -> core.getSubmitter()
-        .submitWhile(bank, linked, policy, resendCheck, computeDeadlineNanos(), sendCondition, openCall));
+    return core.getAddedIdLinker()
+        .submitLinked(
+            getBankId(),
+            transfer,
+            keyPolicy,
+            (linked, policy) ->
+                core.getSubmitter()
+                    .submitWhile(
+                        bank,
+                        linked,
+                        policy,
+                        resendCheck,
+                        computeDeadlineNanos(),
+                        sendCondition,
+                        openCall));
   }
 
   /**
@@ -199,8 +212,14 @@ public final class BankClient extends AccountReader {
    */
   public CompletableFuture<Outcome> cancelTransfer(Transfer transfer) {
     requireUnreservedKeys(transfer);
-    return core.getAddedIdLinker().submitLinked(getBankId(), transfer, keyPolicy, (linked, policy) -> core.getSubmitter()
-        .cancel(bank, linked, policy, resendCheck, computeDeadlineNanos(), openCall));
+    return core.getAddedIdLinker()
+        .submitLinked(
+            getBankId(),
+            transfer,
+            keyPolicy,
+            (linked, policy) ->
+                core.getSubmitter()
+                    .cancel(bank, linked, policy, resendCheck, computeDeadlineNanos(), openCall));
   }
 
   /** Reads the bank's migration and key policy. */
@@ -301,8 +320,21 @@ public final class BankClient extends AccountReader {
 
   private CompletableFuture<Outcome> submitTransfer(Transfer transfer, boolean isResubmission) {
     requireSubmittable(requireNonNull(transfer, "transfer"));
-    return core.getAddedIdLinker().submitLinked(getBankId(), transfer, keyPolicy, (linked, policy) -> core.getSubmitter()
-        .submit(bank, linked, policy, resendCheck, computeDeadlineNanos(), isResubmission, openCall));
+    return core.getAddedIdLinker()
+        .submitLinked(
+            getBankId(),
+            transfer,
+            keyPolicy,
+            (linked, policy) ->
+                core.getSubmitter()
+                    .submit(
+                        bank,
+                        linked,
+                        policy,
+                        resendCheck,
+                        computeDeadlineNanos(),
+                        isResubmission,
+                        openCall));
   }
 
   private static void requireUnreservedKeys(Transfer transfer) {

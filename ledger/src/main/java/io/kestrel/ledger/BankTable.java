@@ -63,7 +63,8 @@ final class BankTable {
   }
 
   void replaceSuspensions(Suspension current, Suspension replacement) {
-    banks.replaceAll(bank -> bank.suspension() == current ? bank.withSuspension(replacement) : bank);
+    banks.replaceAll(
+        bank -> bank.suspension() == current ? bank.withSuspension(replacement) : bank);
   }
 
   /** Replaces all banks; the caller resets {@link #rows} to match. */

@@ -1,6 +1,5 @@
 package io.kestrel.ledger;
 
-import io.kestrel.protocol.genesis.Recovery;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.batch.Payload;
@@ -15,6 +14,7 @@ import io.kestrel.protocol.entry.RequestSignature;
 import io.kestrel.protocol.entry.TopologyEntry;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.genesis.Recovery;
 import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.TransferKind;
 import java.util.ArrayDeque;
@@ -84,7 +84,8 @@ public final class EntryReplayer {
   }
 
   /**
-   * Continues from a trusted state after a cut of the network of {@code genesis}, or of one that it continues.
+   * Continues from a trusted state after a cut of the network of {@code genesis}, or of one that it
+   * continues.
    *
    * @param timestampByClusterId the time of each chain's last executed batch
    */

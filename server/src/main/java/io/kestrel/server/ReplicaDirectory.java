@@ -1,7 +1,5 @@
 package io.kestrel.server;
 
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
 import io.kestrel.core.replica.Replica;
 import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.protocol.crypto.Ed25519;
@@ -21,6 +19,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The directory of one replica: its identity key, its configuration and its data. */
@@ -112,10 +111,10 @@ public record ReplicaDirectory(Path path) {
 
   private List<Path> listReplicaFiles() {
     return List.of(
-            path.resolve(IDENTITY_KEY_FILE),
-            getConfigurationFile(),
-            getMemberFile(),
-            getDataDirectory());
+        path.resolve(IDENTITY_KEY_FILE),
+        getConfigurationFile(),
+        getMemberFile(),
+        getDataDirectory());
   }
 
   /** Undoes a failed {@link #initialize}, which had found none of these files. */

@@ -1,7 +1,5 @@
 package io.kestrel.storage;
 
-import io.kestrel.core.store.PositionRange;
-import io.kestrel.storage.entries.SegmentTasks;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.core.sync.snapshot.SnapshotCertificate;
 import io.kestrel.protocol.VerificationException;

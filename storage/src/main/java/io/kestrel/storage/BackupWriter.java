@@ -68,7 +68,8 @@ public final class BackupWriter {
     FileSystemDirectory root = new FileSystemDirectory(target);
     DataLabel label = DataLabel.read(root);
     if ((label.networkId() == null && !isUnlabelledBackup(target))
-        || label.identityKey() != null || FileStorage.hasLog(target)) {
+        || label.identityKey() != null
+        || FileStorage.hasLog(target)) {
       return writeCopy(target, /* requiresAllProofs= */ true);
     }
     new DataOwnership(target).requireNetwork(networkId);

@@ -1,6 +1,5 @@
 package io.kestrel.storage;
 
-import java.util.stream.IntStream;
 import io.kestrel.core.replica.OfflineExecution;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.WriteAheadLog;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hasGap whether the log has certified batches that do not continue the snapshot
  */
-record ExecutedLog(List<byte[]> entries, TreeHead head, UncommittedEntries uncommitted, boolean hasGap)
+record ExecutedLog(
+    List<byte[]> entries, TreeHead head, UncommittedEntries uncommitted, boolean hasGap)
     implements SurvivingEntries.Copy {
   /**
    * Executes the log of {@code directory}, if it has one that can follow {@code snapshot}.
@@ -93,7 +94,9 @@ record ExecutedLog(List<byte[]> entries, TreeHead head, UncommittedEntries uncom
           List.copyOf(entries.subList(0, keptCount)),
           committed.getTreeHead(),
           new UncommittedEntries(
-              directory.toString(), committed, List.copyOf(entries.subList(keptCount, entries.size()))),
+              directory.toString(),
+              committed,
+              List.copyOf(entries.subList(keptCount, entries.size()))),
           execution.hasUnreachableBatch());
     } finally {
       proofDirectory.listFiles("").forEach(proofDirectory::delete);
@@ -107,7 +110,9 @@ record ExecutedLog(List<byte[]> entries, TreeHead head, UncommittedEntries uncom
         IntStream.range(0, entries.size())
             .mapToObj(index -> pool.internEntry(firstPosition + index, entries.get(index)))
             .toList(),
-        head, uncommitted, hasGap);
+        head,
+        uncommitted,
+        hasGap);
   }
 
   static Consumer<WriteAheadLog.RecordVisitor> createLogScanner(Path directory) {

@@ -1,7 +1,7 @@
 package io.kestrel.storage;
 
 import static java.util.Objects.requireNonNull;
-import io.kestrel.storage.entries.SegmentScanner.EntryVisitor;
+
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.protocol.InvariantViolation;
@@ -9,7 +9,7 @@ import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.storage.RecoverySource.StoredLock;
-import io.kestrel.storage.entries.SegmentScanner.RangeScanner;
+import io.kestrel.storage.entries.SegmentScanner.EntryVisitor;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -25,7 +25,12 @@ import java.util.Set;
  * @param uncommitted the uncommitted entries of each log that continues {@code head}
  */
 public record JoinedLedger(
-    String name, TreeHead head, SurvivingEntries entries, boolean endsAtIntactLog, List<UncommittedEntries> uncommitted, List<RecoverySource> sources) {
+    String name,
+    TreeHead head,
+    SurvivingEntries entries,
+    boolean endsAtIntactLog,
+    List<UncommittedEntries> uncommitted,
+    List<RecoverySource> sources) {
   /** Takes {@code locks} and {@code certifiedHeads} as each of the {@code sources} did. */
   public static JoinedLedger joinSources(
       Genesis genesis,
@@ -82,8 +87,12 @@ public record JoinedLedger(
       }
     }
     return new JoinedLedger(
-        String.join(" + ", names), extended, entries, intactLogEnd == extended.size(),
-        uncommitted.stream().filter(suffix -> suffix.extendHead(extended) != null).toList(), sources);
+        String.join(" + ", names),
+        extended,
+        entries,
+        intactLogEnd == extended.size(),
+        uncommitted.stream().filter(suffix -> suffix.extendHead(extended) != null).toList(),
+        sources);
   }
 
   /** Returns this ledger with the longest of its uncommitted continuations. */
@@ -100,7 +109,8 @@ public record JoinedLedger(
         requireNonNull(longest.extendHead(head)),
         new SurvivingEntries(copies),
         endsAtIntactLog,
-        List.of(), sources);
+        List.of(),
+        sources);
   }
 
   /** Visits the unverified entries from {@code firstPosition} on that any source has, with gaps. */
@@ -109,7 +119,8 @@ public record JoinedLedger(
       entries.scanRange(new PositionRange(firstPosition, head.size()), visitor);
     }
     PositionRange range = new PositionRange(head.size(), Long.MAX_VALUE);
-    sources.forEach(source -> new SurvivingEntries(source.listCopies()).visitCopies(range, visitor));
+    sources.forEach(
+        source -> new SurvivingEntries(source.listCopies()).visitCopies(range, visitor));
     uncommitted.forEach(suffix -> suffix.visitEntries(range, visitor));
   }
 }

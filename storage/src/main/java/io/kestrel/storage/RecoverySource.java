@@ -63,7 +63,11 @@ public final class RecoverySource {
    * @param certifiedHeads prove cuts that the log holds without the proof of their commit
    */
   public RecoverySource(
-      Path directory, Genesis genesis, List<StoredLock> locks, Set<TreeHead> certifiedHeads, LoggedEntryPool pool)
+      Path directory,
+      Genesis genesis,
+      List<StoredLock> locks,
+      Set<TreeHead> certifiedHeads,
+      LoggedEntryPool pool)
       throws IOException {
     this.directory = directory;
     this.genesis = genesis;
@@ -76,7 +80,9 @@ public final class RecoverySource {
     snapshotSequence = snapshot == null ? -1 : snapshot.sequence();
     snapshotHead = (snapshot == null ? new MerkleFrontier() : snapshot.frontier()).getTreeHead();
     certificate = readCertificates();
-    ExecutedLog log = ExecutedLog.executeLog(directory, genesis, snapshot, locks, certifiedHeads).internEntries(pool);
+    ExecutedLog log =
+        ExecutedLog.executeLog(directory, genesis, snapshot, locks, certifiedHeads)
+            .internEntries(pool);
     hasLogGap = log.hasGap();
     uncommitted = log.uncommitted();
     hasDamagedLog =

@@ -1,6 +1,7 @@
 package io.kestrel.storage;
 
 import static java.util.Objects.requireNonNullElse;
+
 import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.sync.snapshot.Snapshot;
@@ -96,8 +97,8 @@ public record SurvivingEntries(List<Copy> copies) implements RangeScanner {
   /** Visits what each copy has of {@code range}, so positions can be missing or repeated. */
   void visitCopies(PositionRange range, EntryVisitor visitor) {
     for (Copy copy : copies) {
- var _ = visitCopy(copy, range, visitor);
-}
+      var _ = visitCopy(copy, range, visitor);
+    }
   }
 
   /** Returns the end of an error message if the copy's archive has failed, otherwise null. */
@@ -106,7 +107,10 @@ public record SurvivingEntries(List<Copy> copies) implements RangeScanner {
       copy.visitEntries(range, visitor);
     } catch (ArchiveUnavailableException exception) {
       return "; " + exception.getMessage();
-    } catch (DecodeException | VerificationException | InvariantViolation | UncheckedIOException _) {
+    } catch (DecodeException
+        | VerificationException
+        | InvariantViolation
+        | UncheckedIOException _) {
       // The next copy supplies the remaining entries.
     }
     return null;

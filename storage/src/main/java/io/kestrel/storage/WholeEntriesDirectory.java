@@ -1,21 +1,20 @@
 package io.kestrel.storage;
 
-import io.kestrel.storage.disk.BadSectorDirectory;
-import io.kestrel.storage.entries.PinnedNodes;
-import io.kestrel.protocol.crypto.Hash;
-import java.util.Map;
 import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.ledger.Archive;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.RegionHistory;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.command.ArchivedRange;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.storage.archive.ObjectFile;
 import io.kestrel.storage.archive.ObjectStores;
+import io.kestrel.storage.disk.BadSectorDirectory;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
 import io.kestrel.storage.disk.FileNames;
 import io.kestrel.storage.disk.FileSystemDirectory;
+import io.kestrel.storage.entries.PinnedNodes;
 import io.kestrel.storage.entries.SealedSegmentReader;
 import io.kestrel.storage.entries.SegmentLayout;
 import io.kestrel.storage.entries.SegmentScanner;
@@ -23,6 +22,7 @@ import java.nio.file.Path;
 import java.nio.file.ReadOnlyFileSystemException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -105,10 +105,12 @@ final class WholeEntriesDirectory implements Directory {
           // The caller cannot turn to another copy.
           if (archives.size() > 1) {
             SealedSegmentReader reader =
-                SealedSegmentReader.open(file, SegmentLayout.DEFAULT, index, /* expectedRoot= */ null);
+                SealedSegmentReader.open(
+                    file, SegmentLayout.DEFAULT, index, /* expectedRoot= */ null);
             reader.verifyBlocks();
             Hash expectedRoot = rootsByIndex.get(index);
-            if (expectedRoot != null && !expectedRoot.equals(reader.getNode(SEGMENT_LEVEL, index))) {
+            if (expectedRoot != null
+                && !expectedRoot.equals(reader.getNode(SEGMENT_LEVEL, index))) {
               // The replica's own node may be the wrong one.
               fallback = file;
               continue;
@@ -167,7 +169,9 @@ final class WholeEntriesDirectory implements Directory {
         own = isOwn ? cluster.getHistory() : own;
       }
       rootsByIndex =
-          all.size() > 1 ? PinnedNodes.readLevel(new BadSectorDirectory(local), SEGMENT_LEVEL) : Map.of();
+          all.size() > 1
+              ? PinnedNodes.readLevel(new BadSectorDirectory(local), SEGMENT_LEVEL)
+              : Map.of();
       archives = all;
       history = own;
     }

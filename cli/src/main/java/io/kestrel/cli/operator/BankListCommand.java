@@ -45,8 +45,7 @@ final class BankListCommand extends RegistryListing {
     Table keys = new Table("BANK", "KEY ID", "STATE", "PUBLIC KEY");
     Table limits = new Table("BANK", "CURRENCY", "PER TRANSFER", "PER DAY");
     for (BankRow bank : rows) {
-      banks.addRow(
-          bank.bankId, bank.name, bank.homeRegion, bank.formatState());
+      banks.addRow(bank.bankId, bank.name, bank.homeRegion, bank.formatState());
       for (KeyRow key : bank.keys) {
         keys.addRow(bank.bankId, key.keyId, key.revoked ? "revoked" : "valid", key.publicKey);
       }
@@ -76,6 +75,12 @@ final class BankListCommand extends RegistryListing {
               Limits.formatLimit(limit.getMaxDailyAmount(), currency)));
     }
     return new BankRow(
-        bank.getBankId(), bank.getName(), bank.getHomeRegion(), bank.getSuspended(), bank.getSuspendedByRecovery(), keys, limits);
+        bank.getBankId(),
+        bank.getName(),
+        bank.getHomeRegion(),
+        bank.getSuspended(),
+        bank.getSuspendedByRecovery(),
+        keys,
+        limits);
   }
 }

@@ -1,6 +1,5 @@
 package io.kestrel.cli.operator;
 
-import org.jspecify.annotations.Nullable;
 import io.kestrel.client.ReplicaReport;
 import io.kestrel.client.admin.MembershipViews;
 import io.kestrel.command.CommandFailure;
@@ -16,6 +15,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -99,7 +99,9 @@ final class MemberListCommand implements Callable<Integer> {
     return new MemberRow(
         member.name(),
         status.getRole().name().replace("MEMBER_ROLE_", "").toLowerCase(Locale.ROOT),
-        status.getRole() == MemberStatus.MemberRole.MEMBER_ROLE_RETIRING ? null : Boolean.valueOf(status.getComplete() && !backfillingNames.contains(member.name())),
+        status.getRole() == MemberStatus.MemberRole.MEMBER_ROLE_RETIRING
+            ? null
+            : Boolean.valueOf(status.getComplete() && !backfillingNames.contains(member.name())),
         status.getResponsive(),
         member.peerAddress(),
         member.apiAddress(),

@@ -124,8 +124,8 @@ public final class RegionCommand {
       if (clusterIds.isEmpty()) {
         throw new InputException(
             "the member files have no cluster_id, so the region could get another ID than its"
-                + " replicas have; copy the line cluster_id from each replica.toml to the top of its"
-                + " member.toml");
+                + " replicas have; copy the line cluster_id from each replica.toml to the top of"
+                + " its member.toml");
       }
       addedClusterId = clusterIds.getFirst();
       boolean signsId =

@@ -325,14 +325,15 @@ public record RegionStatus(
 
   /** Returns whether f + 1 voters have executed a later change of the set of regions. */
   boolean confirmsNetworkEpochAfter(int networkEpoch) {
-    return countNetworkEpochsAfter(networkEpoch) > Configuration.computeFaultTolerance(voters.size());
+    return countNetworkEpochsAfter(networkEpoch)
+        > Configuration.computeFaultTolerance(voters.size());
   }
 
   long countNetworkEpochsAfter(int networkEpoch) {
     return voters.stream()
-            .flatMap(voter -> Stream.ofNullable(voter.details))
-            .filter(details -> details.path("network_epoch").asInt(0) > networkEpoch)
-            .count();
+        .flatMap(voter -> Stream.ofNullable(voter.details))
+        .filter(details -> details.path("network_epoch").asInt(0) > networkEpoch)
+        .count();
   }
 
   /** Returns whether f + 1 voters, and so a correct one, lack the IDs of some entries. */

@@ -51,7 +51,10 @@ public final class StatusCommand implements Callable<Integer> {
    * @param isDisputed whether any voter reports a later set of regions
    */
   private record Poll(
-      List<RegionStatus> statuses, boolean isComplete, @Nullable String newerRegion, boolean isDisputed) {
+      List<RegionStatus> statuses,
+      boolean isComplete,
+      @Nullable String newerRegion,
+      boolean isDisputed) {
     Poll(List<RegionStatus> statuses, boolean isComplete) {
       this(statuses, isComplete, null, false);
     }
@@ -161,22 +164,27 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private Poll pollView(Membership view, String homeRegion, RegionSessions sessions) {
-      List<String> regions =
-          view.getClustersList().stream()
-              .filter(cluster -> cluster.getState() == ClusterMembership.State.STATE_ACTIVE)
-              .map(ClusterMembership::getName)
-              .toList();
-      List<RegionStatus> statuses =
-          pollRegions(sessions, regions).stream()
-              .map(status -> status.requireNetworkEpoch(view.getNetworkEpoch()))
-              .toList();
-      String newerRegion =
-          statuses.stream()
-              .filter(status -> status.confirmsNetworkEpochAfter(view.getNetworkEpoch()))
-              .map(RegionStatus::region)
-              .min(Comparator.comparing(homeRegion::equals))
-              .orElse(null);
-      return new Poll(statuses, newerRegion == null, newerRegion, statuses.stream().anyMatch(status -> status.countNetworkEpochsAfter(view.getNetworkEpoch()) > 0));
+    List<String> regions =
+        view.getClustersList().stream()
+            .filter(cluster -> cluster.getState() == ClusterMembership.State.STATE_ACTIVE)
+            .map(ClusterMembership::getName)
+            .toList();
+    List<RegionStatus> statuses =
+        pollRegions(sessions, regions).stream()
+            .map(status -> status.requireNetworkEpoch(view.getNetworkEpoch()))
+            .toList();
+    String newerRegion =
+        statuses.stream()
+            .filter(status -> status.confirmsNetworkEpochAfter(view.getNetworkEpoch()))
+            .map(RegionStatus::region)
+            .min(Comparator.comparing(homeRegion::equals))
+            .orElse(null);
+    return new Poll(
+        statuses,
+        newerRegion == null,
+        newerRegion,
+        statuses.stream()
+            .anyMatch(status -> status.countNetworkEpochsAfter(view.getNetworkEpoch()) > 0));
   }
 
   private Poll pollListedRegions(

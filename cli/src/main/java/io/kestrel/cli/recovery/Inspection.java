@@ -59,8 +59,8 @@ record Inspection(
       List<String> damagedLogs,
       List<String> damagedFiles,
       List<String> lossEvidence,
- List<Finding> keyFindings,
- List<VoidEntries.Row> voidEntries) {
+      List<Finding> keyFindings,
+      List<VoidEntries.Row> voidEntries) {
     String formatText() {
       Table table = new Table("SOURCE", "VOTER", "SNAPSHOT SIZE", "SIZE WITH LOG");
       sources.forEach(
@@ -93,13 +93,16 @@ record Inspection(
               damagedFiles.stream().map(file -> file + " is damaged, and was not used"),
               damagedLogs.stream().map(Inspection::describeDamagedLog),
               lossEvidence.stream(),
- keyFindings.stream().map(Finding::formatWarning))
+              keyFindings.stream().map(Finding::formatWarning))
           .flatMap(warnings -> warnings)
           .distinct()
           .forEach(warning -> text.append("\nWarning: ").append(warning).append('.'));
       lostReceipts.forEach(file -> text.append("\nLost receipt: ").append(file));
       voidEntries.forEach(
-          row -> text.append("\nVoid, to be repeated: %s, at position %d".formatted(row.description(), row.position())));
+          row ->
+              text.append(
+                  "\nVoid, to be repeated: %s, at position %d"
+                      .formatted(row.description(), row.position())));
       return text.toString();
     }
   }
@@ -134,7 +137,7 @@ record Inspection(
         damagedLogs,
         damagedFiles,
         lossEvidence,
- keyFindings,
- voidEntries.listRows(size));
+        keyFindings,
+        voidEntries.listRows(size));
   }
 }

@@ -2,11 +2,8 @@ package io.kestrel.cli.recovery;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.storage.LoggedEntryPool;
-import io.kestrel.storage.UncommittedEntries;
-import io.kestrel.storage.SurvivingEntries;
-import io.kestrel.auditor.Finding;
 import io.kestrel.auditor.AuditOptions;
+import io.kestrel.auditor.Finding;
 import io.kestrel.auditor.StreamAudit;
 import io.kestrel.auditor.SuffixAudit;
 import io.kestrel.command.CommandFailure;
@@ -36,7 +33,10 @@ import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.receipt.ReceiptFile;
 import io.kestrel.storage.JoinedLedger;
+import io.kestrel.storage.LoggedEntryPool;
 import io.kestrel.storage.RecoverySource;
+import io.kestrel.storage.SurvivingEntries;
+import io.kestrel.storage.UncommittedEntries;
 import io.kestrel.storage.entries.SegmentScanner.RangeScanner;
 import io.kestrel.storage.entries.SegmentTasks;
 import java.io.IOException;
@@ -289,7 +289,8 @@ final class PrefixProver {
           Stream.concat(
                   Stream.of(
                       size == 0
-                          ? "no source holds a ledger of this network; pass further disks or backups"
+                          ? "no source holds a ledger of this network; pass further disks or"
+                              + " backups"
                           : "the sources end at size=%d, before this network's first entry; add the directory ledger/ that 'kestrel recover prepare' wrote for it"
                               .formatted(size)),
                   listLossEvidence(size).stream())
@@ -309,14 +310,16 @@ final class PrefixProver {
         addCheckpoints(audit.getCheckpoints(), size);
         replayCertifiedEntries(entries, size, output);
       } else {
-        keyFindings = StreamAudit.auditEntries(
-            genesis,
-            size,
-            visitor ->
-                entries.scanRange(new PositionRange(0, size), (_, entry) -> visitor.accept(entry)),
-            this::checkEntry,
-            audit,
-            output);
+        keyFindings =
+            StreamAudit.auditEntries(
+                genesis,
+                size,
+                visitor ->
+                    entries.scanRange(
+                        new PositionRange(0, size), (_, entry) -> visitor.accept(entry)),
+                this::checkEntry,
+                audit,
+                output);
       }
     } catch (DecodeException
         | VerificationException
@@ -411,7 +414,8 @@ final class PrefixProver {
     }
   }
 
-  private List<Finding> auditSuffix(Snapshot agreed, RangeScanner entries, long size, OutputOptions output) {
+  private List<Finding> auditSuffix(
+      Snapshot agreed, RangeScanner entries, long size, OutputOptions output) {
     agreedSize = agreed.frontier().getSize();
     Deque<Claim> earlierClaims = new ArrayDeque<>();
     while (!claims.isEmpty() && claims.element().head().size() <= agreedSize) {
@@ -572,7 +576,8 @@ final class PrefixProver {
 
   private static CommandFailure createSourceFailure(String name, Throwable cause) {
     if (cause instanceof SurvivingEntries.MissingEntryException) {
-      return new CommandFailure("the ledger of %s has a gap: %s".formatted(name, cause.getMessage()), cause);
+      return new CommandFailure(
+          "the ledger of %s has a gap: %s".formatted(name, cause.getMessage()), cause);
     }
     return new CommandFailure(
         "%s is damaged, incomplete or forged: %s\nLeave it out, or use another copy of it."

@@ -44,7 +44,12 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "recover",
     description = "Continue the ledger in a new network after the loss of most regions.",
-    subcommands = {ExtractCommand.class, PrepareCommand.class, AdoptCommand.class, ResumeRecoveredBanksCommand.class})
+    subcommands = {
+      ExtractCommand.class,
+      PrepareCommand.class,
+      AdoptCommand.class,
+      ResumeRecoveredBanksCommand.class
+    })
 public final class RecoverCommand {
   private static final String GENESIS_FILE = "genesis.toml";
 
@@ -198,7 +203,9 @@ public final class RecoverCommand {
     output.print(
         prefix,
         "Installed %d entries in %s. Now start the replica.%s"
-            .formatted(prefix.size(), configuration.dataDirectory(),
+            .formatted(
+                prefix.size(),
+                configuration.dataDirectory(),
                 genesis.suspendsRecoveredBanks()
                     ? " All banks are suspended until the operators run 'kestrel recover resume'."
                     : ""));

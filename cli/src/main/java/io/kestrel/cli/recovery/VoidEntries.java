@@ -1,5 +1,6 @@
 package io.kestrel.cli.recovery;
 
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.entry.CommandEntry;
@@ -9,7 +10,6 @@ import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.transfer.Action;
 import io.kestrel.storage.JoinedLedger;
 import io.kestrel.storage.UncommittedEntries;
-import io.kestrel.core.store.PositionRange;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -78,7 +78,8 @@ record VoidEntries(JoinedLedger ledger, Map<Long, byte[]> receiptEntries) {
           : null;
     }
     return switch (entry.result()) {
-      case CANCELLED -> "bank_id=%d cancelled id=%s".formatted(entry.bankId(), entry.transfer().id());
+      case CANCELLED ->
+          "bank_id=%d cancelled id=%s".formatted(entry.bankId(), entry.transfer().id());
       case DUPLICATE_ID, DUPLICATE_ALTERNATE_ID ->
           "bank_id=%d linked id=%s to id=%s"
               .formatted(entry.bankId(), entry.transfer().id(), entry.transfer().alternateId());

@@ -1,8 +1,7 @@
 package io.kestrel.cli.server;
 
-import java.util.stream.Collectors;
-import io.kestrel.auditor.Finding;
 import io.kestrel.auditor.BackupVerifier;
+import io.kestrel.auditor.Finding;
 import io.kestrel.auditor.IncrementalAuditOptions;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.GenesisOption;
@@ -34,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -150,7 +150,10 @@ public final class BackupCommand {
                     isIncremental
                         ? writer.extendCopy(directory)
                         : writer.writeCopy(directory, /* requiresAllProofs= */ true)));
-    String text = result.formatText("Wrote the backup to " + directory + ".", "Not reread: %s.\n'kestrel backup verify' checks this copy of them.");
+    String text =
+        result.formatText(
+            "Wrote the backup to " + directory + ".",
+            "Not reread: %s.\n'kestrel backup verify' checks this copy of them.");
     if (staleness != null && isRunning) {
       throw new CommandFailure(
           "wrote %s, but %s; unless this machine's clock is wrong, the replica has left or does not execute, so back up a current one"
@@ -243,7 +246,7 @@ public final class BackupCommand {
     Genesis genesis = GenesisFile.read(configuration.genesisFile());
     BackupVerifier.VerifiedBackup verified =
         BackupVerifier.openVerified(
-                directory, genesis, /* requiresAllProofs= */ false, audit, output);
+            directory, genesis, /* requiresAllProofs= */ false, audit, output);
     Backup backup = verified.backup();
     Result result =
         Result.create(
@@ -254,7 +257,8 @@ public final class BackupCommand {
                 genesis,
                 output,
                 writer -> writer.writeCopy(target, /* requiresAllProofs= */ false)));
-    printResult(result, "Restored " + target + ". Now start the replica.", verified.keyFindings(), output);
+    printResult(
+        result, "Restored " + target + ". Now start the replica.", verified.keyFindings(), output);
   }
 
   private static void printResult(
@@ -263,7 +267,11 @@ public final class BackupCommand {
         Json.createTree(result).putPOJO("key_findings", keyFindings),
         keyFindings.stream()
             .map(finding -> "\nWarning: " + finding.formatWarning())
-            .collect(Collectors.joining("", result.formatText(summary, "Only compared with their checksums: %s."), "")));
+            .collect(
+                Collectors.joining(
+                    "",
+                    result.formatText(summary, "Only compared with their checksums: %s."),
+                    "")));
   }
 
   private interface CopyStep {

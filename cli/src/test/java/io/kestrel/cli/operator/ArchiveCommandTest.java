@@ -2,13 +2,11 @@ package io.kestrel.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.core.store.PositionRange;
-import io.kestrel.protocol.merkle.MerkleFrontier;
-import io.kestrel.storage.archive.ArchiveScanner;
 import io.kestrel.cli.BankNetwork;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.PaymentHistory;
 import io.kestrel.cli.training.EmbeddedNetwork;
+import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.EncodedCommand;
@@ -22,11 +20,13 @@ import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.KeyFiles;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.server.local.Polling;
 import io.kestrel.storage.AgreedSnapshot;
 import io.kestrel.storage.Backup;
 import io.kestrel.storage.FileStorage;
 import io.kestrel.storage.RecoveredRuns;
+import io.kestrel.storage.archive.ArchiveScanner;
 import io.kestrel.storage.archive.ObjectStore;
 import io.kestrel.storage.archive.ObjectStores;
 import io.kestrel.storage.archive.TestBuckets;
@@ -252,7 +252,9 @@ class ArchiveCommandTest {
     Files.write(copy.resolve(range.formatObjectName("segment-0")), createForgedSegment());
     MerkleFrontier frontier = new MerkleFrontier();
     FileStorage.scanEntries(
-        data, new PositionRange(0, last.frontier().getSize()), (_, entry) -> frontier.append(entry));
+        data,
+        new PositionRange(0, last.frontier().getSize()),
+        (_, entry) -> frontier.append(entry));
     assertThat(frontier.getTreeHead()).isEqualTo(last.frontier().getTreeHead());
   }
 

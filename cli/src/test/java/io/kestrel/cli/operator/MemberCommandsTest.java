@@ -4,7 +4,6 @@ import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.file.attribute.PosixFilePermissions;
 import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.crypto.Hash;
@@ -19,6 +18,7 @@ import io.kestrel.support.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;

@@ -4,7 +4,6 @@ import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.concurrent.ConcurrentHashMap;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
@@ -29,6 +28,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -67,7 +67,8 @@ class RegionCommandsTest extends OperatorTestBase {
   @Test
   void replicaOfARetiredRegionNamesTheRetirementAndIsNoVoter() throws Exception {
     addNairobi();
-    network.runApprovedCommand("region", "retire", "lagos", "--successor=nairobi", "--region=nairobi");
+    network.runApprovedCommand(
+        "region", "retire", "lagos", "--successor=nairobi", "--region=nairobi");
 
     waitUntil(() -> fetchPage("lagos-1", "/readyz").body().contains("region=lagos is retired"));
 
@@ -89,11 +90,14 @@ class RegionCommandsTest extends OperatorTestBase {
               frame -> {
                 if (frame.hasMembership() && pendingNames.remove(name)) {
                   frame.getMembershipBuilder().setNetworkEpoch(0).removeClusters(1);
-                } else if (frame.hasOperatorStatus() && hidesEpoch.get() && !name.equals("lagos-1")) {
+                } else if (frame.hasOperatorStatus()
+                    && hidesEpoch.get()
+                    && !name.equals("lagos-1")) {
                   String details = frame.getOperatorStatus().getDetailsJson();
                   frame
                       .getOperatorStatusBuilder()
-                      .setDetailsJson(details.replaceAll("network_epoch\\D+\\d+", "network_epoch\":0"));
+                      .setDetailsJson(
+                          details.replaceAll("network_epoch\\D+\\d+", "network_epoch\":0"));
                 }
               }));
     }
@@ -101,7 +105,8 @@ class RegionCommandsTest extends OperatorTestBase {
     pendingNames.addAll(names);
     hidesEpoch.set(true);
 
-    assertThat(CommandResult.runCommand(network.addProfile("status")).output()).contains("nairobi-1");
+    assertThat(CommandResult.runCommand(network.addProfile("status")).output())
+        .contains("nairobi-1");
   }
 
   @Test

@@ -1,9 +1,8 @@
 package io.kestrel.cli.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.assertThatCode;
-import java.util.function.BiConsumer;
+
 import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.training.EmbeddedNetwork;
 import io.kestrel.server.local.Polling;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -73,21 +73,26 @@ class DamagedSourceRecoveryTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void keepsEveryEntryDespiteAFaultInAnyOneFile(long seed) throws IOException {
-    injectEachFault(seed, List.of(backup, disk), (_, result) -> assertThat(result.output()).contains(expectedLine));
+    injectEachFault(
+        seed,
+        List.of(backup, disk),
+        (_, result) -> assertThat(result.output()).contains(expectedLine));
   }
 
   /** The log and the segment files each have every entry. */
   @ParameterizedTest
   @ValueSource(longs = {3, 4})
   void keepsEveryEntryOfTheOnlyDisk(long seed) throws IOException {
-    injectEachFault(seed, List.of(disk), (_, result) -> assertThat(result.output()).contains(expectedLine));
+    injectEachFault(
+        seed, List.of(disk), (_, result) -> assertThat(result.output()).contains(expectedLine));
   }
 
   @ParameterizedTest
   @ValueSource(longs = {5, 6, 7, 8})
   void keepsEveryEntryOfTheOnlyBackupOrSaysWhyNot(long seed) throws IOException {
     String intactLine =
-        "any entry from position %d on".formatted(Backup.open(backup).getSnapshot().frontier().getSize());
+        "any entry from position %d on"
+            .formatted(Backup.open(backup).getSnapshot().frontier().getSize());
     injectEachFault(
         seed,
         List.of(backup),
@@ -103,7 +108,8 @@ class DamagedSourceRecoveryTest {
 
   @ParameterizedTest
   @ValueSource(longs = {9, 10, 11, 12})
-  void keepsEveryEntryOfADiskWithoutItsLogOrSaysWhyNot(long seed, @TempDir Path copy) throws IOException {
+  void keepsEveryEntryOfADiskWithoutItsLogOrSaysWhyNot(long seed, @TempDir Path copy)
+      throws IOException {
     PathUtils.copyDirectory(disk, copy);
     PathUtils.deleteDirectory(copy.resolve("log"));
     injectEachFault(
@@ -114,7 +120,10 @@ class DamagedSourceRecoveryTest {
             assertThat(result.output()).contains(expectedLine);
           } else if (!result.output().contains(expectedLine)) {
             assertThat(result.output() + result.errorOutput())
-                .containsAnyOf("no source has an intact entry at position=", "shows entries up to", "may have held further entries");
+                .containsAnyOf(
+                    "no source has an intact entry at position=",
+                    "shows entries up to",
+                    "may have held further entries");
           }
         });
   }

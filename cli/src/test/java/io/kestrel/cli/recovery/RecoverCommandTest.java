@@ -3,7 +3,6 @@ package io.kestrel.cli.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kestrel.storage.LoggedEntryPool;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.SoftHsmToken;
 import io.kestrel.cli.training.EmbeddedNetwork;
@@ -31,6 +30,7 @@ import io.kestrel.protocol.merkle.MerkleProof;
 import io.kestrel.protocol.receipt.ReceiptFile;
 import io.kestrel.server.local.Polling;
 import io.kestrel.storage.FileStorage;
+import io.kestrel.storage.LoggedEntryPool;
 import io.kestrel.storage.RecoverySource;
 import io.kestrel.storage.disk.FileSystemDirectory;
 import io.kestrel.storage.log.LogRecovery;
@@ -107,7 +107,9 @@ class RecoverCommandTest {
     stopAndSave("late");
   }
 
-  /** Takes the position of {@code recover resume}, so both networks pay at {@link #lostPosition}. */
+  /**
+   * Takes the position of {@code recover resume}, so both networks pay at {@link #lostPosition}.
+   */
   private void addVoidCommand() throws IOException {
     Files.deleteIfExists(old.getFile("operator.state"));
     EmbeddedNetwork.runCommand(old.addProfile("status", "--wait", "2m"));
@@ -163,7 +165,8 @@ class RecoverCommandTest {
     try (EmbeddedNetwork next = createSuccessor(old, directory.resolve("next"))) {
       assertFailure(
           prepareRecovery(old, next, disk),
-          "entries up to size=%d that lost replicas may have confirmed".formatted(lostPosition + 2));
+          "entries up to size=%d that lost replicas may have confirmed"
+              .formatted(lostPosition + 2));
     }
     String output =
         inspectSources(disk, old.getFile("early/lagos-2"), "--keep-uncommitted").output();
@@ -328,7 +331,8 @@ class RecoverCommandTest {
   private List<byte[]> readEntries(long size) throws IOException {
     List<byte[]> entries = new ArrayList<>();
     Genesis genesis = GenesisFile.read(old.getGenesisFile());
-    new RecoverySource(old.getFile("late/lagos-1"), genesis, List.of(), Set.of(), new LoggedEntryPool())
+    new RecoverySource(
+            old.getFile("late/lagos-1"), genesis, List.of(), Set.of(), new LoggedEntryPool())
         .openEntries()
         .scanRange(new PositionRange(0, size), (_, entry) -> entries.add(entry));
     return entries;
@@ -391,7 +395,10 @@ class RecoverCommandTest {
         directory + " is damaged, incomplete or forged",
         "is not signed by");
     PathUtils.cleanDirectory(directory.resolve("entries"));
-    assertFailure(inspectSources(directory), "the ledger of " + directory, "no source has an intact entry at position=0");
+    assertFailure(
+        inspectSources(directory),
+        "the ledger of " + directory,
+        "no source has an intact entry at position=0");
   }
 
   @Test
@@ -452,7 +459,8 @@ class RecoverCommandTest {
     PathUtils.cleanDirectory(copy.resolve("entries"));
     PathUtils.copyDirectory(disk.resolve("entries"), copy.resolve("entries"));
     String output =
-        EmbeddedNetwork.runCommand("recover", "inspect", "--genesis", network.getGenesisFile(), copy);
+        EmbeddedNetwork.runCommand(
+            "recover", "inspect", "--genesis", network.getGenesisFile(), copy);
 
     assertThat(findNumber("any entry from position ", output))
         .isEqualTo(FileStorage.scanEntries(disk, (_, _) -> {}));
@@ -611,16 +619,16 @@ class RecoverCommandTest {
         sources);
   }
 
-  private static void recoverLedger(EmbeddedNetwork previous, EmbeddedNetwork next, Object... sources)
-      throws IOException {
+  private static void recoverLedger(
+      EmbeddedNetwork previous, EmbeddedNetwork next, Object... sources) throws IOException {
     startRecoveredNetwork(previous, next, sources);
     EmbeddedNetwork.runCommand(next.addProfile("recover", "adopt"));
     EmbeddedNetwork.runCommand(next.addProfile("status", "--wait", "2m"));
     next.runApprovedCommand("recover", "resume");
   }
 
-  static void startRecoveredNetwork(EmbeddedNetwork previous, EmbeddedNetwork next, Object... sources)
-      throws IOException {
+  static void startRecoveredNetwork(
+      EmbeddedNetwork previous, EmbeddedNetwork next, Object... sources) throws IOException {
     assertThat(prepareRecovery(previous, next, sources)).returns(0, CommandResult::exitCode);
     Path proposal = next.getFile("recovery/proposal.toml");
     assertFailure(
@@ -666,7 +674,8 @@ class RecoverCommandTest {
                                                     old.getFile(name + "/data"),
                                                     genesis,
                                                     List.of(),
-                                                    Set.of(), new LoggedEntryPool()))
+                                                    Set.of(),
+                                                    new LoggedEntryPool()))
                                         .getHead())
                             .distinct()
                             .count()

@@ -2,7 +2,6 @@ package io.kestrel.cli.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.SoftHsmToken;
 import io.kestrel.cli.training.EmbeddedNetwork;
@@ -27,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.parallel.ResourceLock;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Banks continue in a network whose recovery has kept some of their entries. */
 @Timeout(600)
@@ -137,8 +137,14 @@ class RecoveredBankTest {
 
     CommandResult retry =
         CommandResult.runCommand(
-            "transfer", "submit", "--from=1", "--to=2", "--amount=1.00", "--currency=EUR",
-            "--id=" + new UUID(1, 2), "--profile=" + profile);
+            "transfer",
+            "submit",
+            "--from=1",
+            "--to=2",
+            "--amount=1.00",
+            "--currency=EUR",
+            "--id=" + new UUID(1, 2),
+            "--profile=" + profile);
 
     assertThat(readPayeeBalance()).as("balance after %s", retry).isEqualTo(balanceBefore);
   }
@@ -162,7 +168,14 @@ class RecoveredBankTest {
   @Test
   void choosesNoKeyPolicyForABankWhoseChoiceMayBeVoid() {
     Object[] payment = {
-      "transfer", "submit", "--from=7", "--to=8", "--amount=1.00", "--currency=EUR", "--tx-id=T", "--id=" + new UUID(3, 1)
+      "transfer",
+      "submit",
+      "--from=7",
+      "--to=8",
+      "--amount=1.00",
+      "--currency=EUR",
+      "--tx-id=T",
+      "--id=" + new UUID(3, 1)
     };
 
     CommandResult refused = runAs(next, "sdk", payment);
@@ -176,7 +189,14 @@ class RecoveredBankTest {
 
   private CommandResult submitRevokedPayment() {
     return runAs(
-        next, "revoked", "transfer", "submit", "--from=5", "--to=2", "--amount=7.77", "--currency=EUR");
+        next,
+        "revoked",
+        "transfer",
+        "submit",
+        "--from=5",
+        "--to=2",
+        "--amount=7.77",
+        "--currency=EUR");
   }
 
   @Test

@@ -191,7 +191,9 @@ class BackupCommandTest {
 
     assertThat(runCommand(verification)).contains("certified: yes").doesNotContain("proofs of");
     assertThat(runCommand(verification))
-        .contains("Only compared with their checksums: the configuration proofs of cluster 0 below epoch");
+        .contains(
+            "Only compared with their checksums: the configuration proofs of cluster 0 below"
+                + " epoch");
     assertThat(runCommand("backup", "verify", copy, "--genesis", network.getGenesisFile()))
         .doesNotContain("Only compared");
     assertThat(Backup.open(copy).getSnapshot().sequence())
@@ -203,7 +205,8 @@ class BackupCommandTest {
     PathUtils.copyDirectory(earlierBackups.getLast(), copy);
     Files.delete(copy.resolve("label"));
 
-    assertThat(extendBackup(copy).output()).contains("Not reread: the entries below position 65536");
+    assertThat(extendBackup(copy).output())
+        .contains("Not reread: the entries below position 65536");
     runCommand("backup", "verify", copy, "--genesis", network.getGenesisFile());
   }
 

@@ -2,8 +2,6 @@ package io.kestrel.client.internal;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.client.state.StateFile;
-import io.kestrel.client.internal.submission.AddedIdLinker;
 import com.google.protobuf.ByteString;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.ClientSettings;
@@ -24,6 +22,7 @@ import io.kestrel.client.internal.session.Router;
 import io.kestrel.client.internal.session.SessionEnvironment;
 import io.kestrel.client.internal.settlement.ReturnSubmitter;
 import io.kestrel.client.internal.submission.AbsenceBasis;
+import io.kestrel.client.internal.submission.AddedIdLinker;
 import io.kestrel.client.internal.submission.HistoryCheck;
 import io.kestrel.client.internal.submission.OpenCalls;
 import io.kestrel.client.internal.submission.OutcomeReporter;
@@ -37,6 +36,7 @@ import io.kestrel.client.state.ClientState;
 import io.kestrel.client.state.ClientStateStore;
 import io.kestrel.client.state.LockTimeoutException;
 import io.kestrel.client.state.SentIds;
+import io.kestrel.client.state.StateFile;
 import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.api.Authenticate;
 import io.kestrel.protocol.api.ErrorCode;
@@ -112,7 +112,9 @@ public final class ConnectionCore {
     this.genesis = genesis;
     addedIdLinker =
         new AddedIdLinker(
-            stateStore instanceof StateFile file ? file.openAddedIds(genesis.getRecoveryCount()) : null,
+            stateStore instanceof StateFile file
+                ? file.openAddedIds(genesis.getRecoveryCount())
+                : null,
             runtime.workerExecutor());
     connectionExecutor = runtime.connectionExecutor();
     scheduler = new StoppableScheduler(runtime.scheduler());

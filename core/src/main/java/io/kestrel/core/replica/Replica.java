@@ -1,7 +1,5 @@
 package io.kestrel.core.replica;
 
-import io.kestrel.ledger.ClusterStatus;
-import io.kestrel.ledger.ClusterState;
 import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.core.api.ClientService;
 import io.kestrel.core.chain.Chain;
@@ -34,6 +32,8 @@ import io.kestrel.core.store.BalanceIndex;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.StateSync;
 import io.kestrel.core.sync.SyncStatus;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.ClusterStatus;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.command.RulesReport;

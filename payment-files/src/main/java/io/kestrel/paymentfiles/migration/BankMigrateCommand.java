@@ -63,7 +63,8 @@ public final class BankMigrateCommand implements Callable<Integer> {
       BankClient bank = connection.getBank();
       BankIdentity identity = connection.await(bank.getIdentity()).value();
       // A bank that started migrated keeps its choice of a policy open, if there is a default.
-      if (!identity.isMigrated() || (identity.keyPolicy() == null && (isUetrOnly || bank.requiresExplicitKeyPolicy()))) {
+      if (!identity.isMigrated()
+          || (identity.keyPolicy() == null && (isUetrOnly || bank.requiresExplicitKeyPolicy()))) {
         identity =
             connection
                 .await(

@@ -1,8 +1,7 @@
 package io.kestrel.protocol.genesis;
 
 import static java.util.Objects.requireNonNull;
-import java.nio.file.attribute.PosixFilePermission;
-import java.nio.file.attribute.PosixFileAttributes;
+
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.file.InvalidFileException;
@@ -11,6 +10,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;

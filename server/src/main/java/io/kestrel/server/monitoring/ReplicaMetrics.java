@@ -1,6 +1,5 @@
 package io.kestrel.server.monitoring;
 
-import io.kestrel.ledger.MemberRole;
 import io.kestrel.core.divergence.DivergenceStatus;
 import io.kestrel.core.health.HealthStatus;
 import io.kestrel.core.proposal.OrderingStatus;
@@ -10,6 +9,7 @@ import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers.Pool;
 import io.kestrel.core.sync.SyncStatus;
 import io.kestrel.core.sync.archive.ArchiveStatus;
+import io.kestrel.ledger.MemberRole;
 import io.kestrel.server.api.ApiEndpoint;
 import io.kestrel.server.runtime.ReplicaThread;
 import io.kestrel.server.runtime.SoftwareVersion;

@@ -1,6 +1,5 @@
 package io.kestrel.storage.archive;
 
-import java.util.stream.Stream;
 import io.kestrel.core.store.ArchiveStore;
 import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.protocol.command.ArchivedRange;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Locates the objects of one range. Its versions come from the uploader, who may lie. */
 record RangeCatalog(ObjectStore store, ArchivedRange range, Map<String, String> versionsByKey) {

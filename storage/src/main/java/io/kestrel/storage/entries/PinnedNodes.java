@@ -1,6 +1,5 @@
 package io.kestrel.storage.entries;
 
-import java.util.HashMap;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
@@ -11,6 +10,7 @@ import io.kestrel.storage.disk.DiskFile;
 import io.kestrel.storage.disk.FileReplacement;
 import io.kestrel.storage.disk.Frames;
 import io.kestrel.storage.disk.RecordFile;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;

@@ -158,7 +158,8 @@ public final class SegmentScanner {
     try (DiskFile content = directory.openForReading(name)) {
       int[] lastFrameBytes = {0};
       if (content == null
-          || RecordFile.visitFile(content, content.getSize(), frame -> lastFrameBytes[0] = frame.getRemaining())
+          || RecordFile.visitFile(
+                  content, content.getSize(), frame -> lastFrameBytes[0] = frame.getRemaining())
               != content.getSize()
           || lastFrameBytes[0] != SegmentTrailer.BODY_BYTES) {
         throw new VerificationException(name + " fails its checksums, or lacks its trailer");

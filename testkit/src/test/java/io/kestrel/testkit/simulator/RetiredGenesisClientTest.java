@@ -64,12 +64,18 @@ class RetiredGenesisClientTest extends MembershipScenario {
     var pin = simulation.getNewestLedger().getConfiguration(SUCCESSOR_ID);
     BankClient client =
         simulation
-            .openCustomConnection("new-client", SUCCESSOR_ID, builder -> builder.pinnedConfiguration(pin))
-            .openBank(bankId, 0, Signer.create(FastSignatureScheme.INSTANCE, simulation.getKeys().getBankKey(bankId)));
+            .openCustomConnection(
+                "new-client", SUCCESSOR_ID, builder -> builder.pinnedConfiguration(pin))
+            .openBank(
+                bankId,
+                0,
+                Signer.create(
+                    FastSignatureScheme.INSTANCE, simulation.getKeys().getBankKey(bankId)));
     Outcome outcome = simulation.await("the outcome", client.submit(transfer), TIMEOUT);
 
     ReceiptFile file =
-        simulation.await("the export", client.exportReceipt(((Outcome.Saved) outcome).receipt()), TIMEOUT);
+        simulation.await(
+            "the export", client.exportReceipt(((Outcome.Saved) outcome).receipt()), TIMEOUT);
 
     SigningContext signing =
         new SigningContext(FastSignatureScheme.INSTANCE, simulation.getGenesis().getNetworkId());

@@ -161,14 +161,17 @@ public final class ProofExporter {
             chain -> {
               if (isCompact) {
                 List<Endorsement> steps =
-                    chain.stream().map(step -> new Endorsement(step.addition(), List.of())).toList();
+                    chain.stream()
+                        .map(step -> new Endorsement(step.addition(), List.of()))
+                        .toList();
                 return CompletableFuture.completedFuture(
                     new ReceiptFile(signing.networkId(), receipt, List.of(), null, steps));
               }
               Configuration first =
                   chain.get(chain.size() - 1).addition().statement().firstConfiguration();
               return collectProofs(callContext, first, checkpoint.epoch())
-                  .thenApply(proofs -> new ReceiptFile(signing.networkId(), receipt, proofs, null, chain));
+                  .thenApply(
+                      proofs -> new ReceiptFile(signing.networkId(), receipt, proofs, null, chain));
             });
   }
 

@@ -1,7 +1,7 @@
 package io.kestrel.client.internal.submission;
 
-import io.kestrel.client.internal.callback.Callbacks;
 import io.kestrel.client.Outcome;
+import io.kestrel.client.internal.callback.Callbacks;
 import io.kestrel.client.state.AddedIdLog;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;

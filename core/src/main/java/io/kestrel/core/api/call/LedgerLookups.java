@@ -68,8 +68,7 @@ public final class LedgerLookups {
     Failure wrongRegion = findWrongRegion(ledger, bankId, clusterId);
     return wrongRegion == null && requireBank(ledger, bankId).suspended()
         ? Failures.create(
-            ErrorCode.BANK_SUSPENDED,
-            requireBank(ledger, bankId).describeSuspension())
+            ErrorCode.BANK_SUSPENDED, requireBank(ledger, bankId).describeSuspension())
         : wrongRegion;
   }
 }

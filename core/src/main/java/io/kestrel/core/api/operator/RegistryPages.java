@@ -1,11 +1,11 @@
 package io.kestrel.core.api.operator;
 
-import io.kestrel.ledger.Suspension;
 import io.kestrel.ledger.Account;
 import io.kestrel.ledger.Bank;
 import io.kestrel.ledger.BankKey;
 import io.kestrel.ledger.BankLimit;
 import io.kestrel.ledger.RegistryView;
+import io.kestrel.ledger.Suspension;
 import io.kestrel.protocol.api.ListRegistry;
 import io.kestrel.protocol.api.RegisteredAccount;
 import io.kestrel.protocol.api.RegisteredBank;
@@ -102,7 +102,7 @@ final class RegistryPages {
             .setName(bank.name())
             .setHomeRegion(view.getRegionName(bank.homeClusterId()))
             .setSuspended(bank.suspended())
-.setSuspendedByRecovery(bank.suspension() == Suspension.BY_RECOVERY);
+            .setSuspendedByRecovery(bank.suspension() == Suspension.BY_RECOVERY);
     for (BankKey key : bank.keys()) {
       description.addKeys(
           RegisteredBank.Key.newBuilder()
