@@ -10,6 +10,7 @@ import io.kestrel.cli.BankNetwork;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.ClientSettings;
+import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.RegionConnection;
 import io.kestrel.command.profile.ClientProfile;
@@ -43,7 +44,6 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bank 1 pays bank 2, in another region, with ISO 20022 messages through gateways and files. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -229,9 +229,6 @@ class Iso20022Test {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "PaymentResolver does not compare the exact hash of the details.",
-      withExceptions = AssertionError.class)
   void doesNotReportATransactionWithRejectedDetailsAsSettled() throws IOException {
     UUID id = UUID.randomUUID();
     String message = addTransactionId(createMessage("pacs008", id), "LEADING-ZEROS");
@@ -245,9 +242,6 @@ class Iso20022Test {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No hash covers InstdAgt, and the directory has no history.",
-      withExceptions = AssertionError.class)
   void doesNotReportAResendToANeverListedAgentAsSettled() throws IOException {
     String message = createMessage("pacs008", UUID.randomUUID());
     assertPost(payer, "", message, 200, "ACSC");
@@ -263,9 +257,6 @@ class Iso20022Test {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The replicas answer a match only with a key's first entry, not its duplicate_of.",
-      withExceptions = AssertionError.class)
   void matchesACreditByIdsThatOnlyResendsAdded() throws IOException {
     String message = createMessage("pacs008", UUID.randomUUID());
     String firstResend = addTransactionId(message, "ORIGINAL");
@@ -275,6 +266,88 @@ class Iso20022Test {
     assertPost(payer, "", secondResend, 200, "ACSC");
 
     assertPost(payee, "/match", secondResend, 200, "ACSC");
+    assertPost(
+        payee,
+        "",
+        createMessage("pacs004", UUID.fromString(listValues(message, "UETR").getFirst())),
+        200,
+        "ACSC");
+  }
+
+  @Test
+  void matchesNoCreditByTheIdsOfAConflict() throws IOException {
+    String message = addTransactionId(createMessage("pacs008", UUID.randomUUID()), "CONFLICT");
+    assertPost(payer, "", message.replaceAll("<UETR>.*", ""), 200, "ACSC");
+    assertPost(payer, "", message.replace("Chidi", "Ngozi"), 409, "RJCT AM05");
+
+    assertPost(payee, "/match", message.replaceAll("<TxId>.*", ""), 404, "PDNG NOOR");
+  }
+
+  /** The payment has no expiry, like the entry that release 0.4.0 made for a message with one. */
+  @Test
+  void resendWithAnExpiryKeepsItsOutcome() throws IOException {
+    String message = createMessage("pacs009", UUID.randomUUID()).replace("001.08", "001.12");
+    String resend =
+        message.replace(
+            "</IntrBkSttlmAmt>", "</IntrBkSttlmAmt><XpryDtTm>2025-01-01T00:00:00Z</XpryDtTm>");
+    assertPost(payer, "", resend, 400, "FF01");
+    assertPost(payer, "", message, 200, "ACSC");
+
+    assertPost(payer, "", resend, 200, "ACSC");
+    assertFile(1, resend, 0, "ACSC");
+    assertFile(2, resend, 0, "ACSC", "--match");
+  }
+
+  /** Returns 0.01 EUR as release 0.4.0 did for a pacs.004 with {@code RtrId} RETURN-1. */
+  private void returnWithoutBinding(int payerBankId, UUID key) throws IOException {
+    ClientProfile profile = ClientProfile.read(network.getProfileFile(2));
+    try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT)) {
+      BankClient bank = connection.openBank(2, 0, profile.readSigner());
+      long position =
+          bank.findIncomingPayment(payerBankId, key).join().value().orElseThrow().getPosition();
+      UUID id = PaymentKeys.deriveKey("return", payerBankId + "," + key + ",id=RETURN-1");
+      assertThat(bank.returnTransfer(id, position, 1, new byte[0]).join())
+          .isInstanceOf(Outcome.Saved.class);
+    }
+  }
+
+  @Test
+  void unboundReturnActsOnNoLaterPaymentOfTheBicsNewBank() throws IOException {
+    network.executeCommand(List.of(createEntry(4, "QQQQDEF0", 400L)));
+    UUID uetr = UUID.randomUUID();
+    String payment =
+        addTransactionId(createMessage("pacs008", uetr), "LATER").replace("AAAA", "QQQQ");
+    assertFile(4, payment, 0, "ACSC");
+    returnWithoutBinding(4, uetr);
+    network.executeCommand(
+        List.of(
+            createEntry(4, "RRRRDEF0", 400L),
+            createEntry(1, "AAAADEF0 USABA:011104238 QQQQDEF0", 100L, 101L)));
+    String orderByUetr =
+        createMessage("pacs004", uetr).replace("AAAA", "QQQQ").replace("6.00", "0.01");
+    String order = orderByUetr.replaceAll("<OrgnlUETR>.*", "<OrgnlTxId>LATER</OrgnlTxId>");
+
+    assertFile(2, order, 1, "PDNG RC01");
+    assertThat(assertFile(2, orderByUetr, 0, "ACSC")).contains("already_settled");
+    assertFile(1, payment.replaceAll("<UETR>.*", ""), 0, "ACSC");
+    assertFile(2, order, 1, "PDNG RC01");
+    assertFile(2, order.replace("RETURN-1", "RETURN-2"), 0, "ACSC");
+  }
+
+  @Test
+  void returnNamesItsOriginalByAnAccountReportWithOneReasonForAll() throws IOException {
+    UUID id = UUID.randomUUID();
+    assertPost(payer, "", createMessage("pacs008", id), 200, "ACSC");
+    String order =
+        createMessage("pacs004", id)
+            .replaceAll("(?s)<RtrRsnInf>.*</RtrRsnInf>|<OrgnlGrpInf>.*</OrgnlGrpInf>", "")
+            .replace(
+                "<TxInf>",
+                "<OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>camt.053.001.08</OrgnlMsgNmId><RtrRsnInf><Rsn><Cd>AC01</Cd></Rsn></RtrRsnInf></OrgnlGrpInf><TxInf>");
+
+    String position = listValues(assertPost(payee, "", order, 200, "ACSC"), "ClrSysRef").getFirst();
+
+    assertThat(payee.sendGet("/v1/entries/" + position).text()).contains("\"reference\":\"AC01\"");
   }
 
   /** The return has the ID that a pacs.004 derives and no binding, as one of release 0.4.0 has. */
@@ -300,18 +373,7 @@ class Iso20022Test {
                   .exitCode())
           .isZero();
     }
-    UUID key = PaymentKeys.deriveFromTransactionId("UNBOUND");
-    ClientProfile profile = ClientProfile.read(network.getProfileFile(2));
-    try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT)) {
-      BankClient bank = connection.openBank(2, 0, profile.readSigner());
-      long position = bank.findIncomingPayment(4, key).join().value().orElseThrow().getPosition();
-      bank.returnTransfer(
-              PaymentKeys.deriveKey("return", "4," + key + ",id=RETURN-1"),
-              position,
-              1,
-              new byte[0])
-          .join();
-    }
+    returnWithoutBinding(4, PaymentKeys.deriveFromTransactionId("UNBOUND"));
     network.executeCommand(List.of(createEntry(4, "OOOODEF0", 400L)));
     String order =
         createMessage("pacs004", UUID.randomUUID())
@@ -452,6 +514,15 @@ class Iso20022Test {
 
     assertFile(1, message, 1, "ACWC", "--reserve-for=1h");
     assertPost(payee, "", createMessage("pacs002", id).replace("ACCP", "RJCT"), 409, "ACSC");
+    String order =
+        createMessage("pacs004", id)
+            .replaceAll("<OrgnlIntrBkSttlmAmt.*", "")
+            .replace("6.00", "0.01")
+            .replace(
+                "<RtrdIntrBkSttlmAmt",
+                "<OrgnlIntrBkSttlmAmt Ccy=\"EUR\">0.01</OrgnlIntrBkSttlmAmt><RtrdIntrBkSttlmAmt");
+    assertPost(payee, "", order.replace("0.01</Orgnl", "0.02</Orgnl"), 400, "RJCT AM09");
+    assertPost(payee, "", order, 200, "ACSC");
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.kestrel.cli.training.EmbeddedNetwork;
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.gateway.GatewayProcess.Reply;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -17,7 +18,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A bank pays under the keys of earlier releases, migrates with {@code --uetr-only}, and resends.
@@ -103,9 +103,6 @@ class UetrOnlyResendTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Under --uetr-only, a transfer_id of 32 hexadecimal digits is a new UUID.",
-      withExceptions = AssertionError.class)
   void doesNotPayAHexadecimalTxIdAgainAsTransferId() throws IOException, InterruptedException {
     String transactionId = "2c".repeat(16);
     String keys = "{'transfer_id':'" + UUID.randomUUID() + "','tx_id':'" + transactionId + "'";
@@ -119,7 +116,24 @@ class UetrOnlyResendTest {
 
       // No key leads to the first payment, so status 200 means a second one.
       assertThat(reply.status()).as(reply.text()).isIn(400, 409);
+      String reuse = "{'transfer_id':'" + UUID.randomUUID() + "','tx_id':'" + transactionId + "'";
+      assertPost(gateway, "/v1/transfers", reuse + content, 200, "saved");
     }
+  }
+
+  @Test
+  void doesNotPayTheHexadecimalTxIdOfAMessageAgain(@TempDir Path directory) throws IOException {
+    String digits = "3D".repeat(16);
+    Path file =
+        Files.writeString(
+            directory.resolve("message.xml"),
+            createMessage(UUID.randomUUID())
+                .replace("<UETR>", "<TxId>" + digits + "</TxId><UETR>"));
+    assertCommand("transfer submit --file " + file, 0, "");
+
+    assertCommand(SUBMIT + " --id " + digits, 2, "pass the payment's UETR");
+    assertCommand(SUBMIT + " --id " + PaymentKeys.findUuid(digits), 0, "result ok");
+    assertCommand(SUBMIT + " --id " + digits, 0, "result ok");
   }
 
   @Test
@@ -167,12 +181,7 @@ class UetrOnlyResendTest {
 
   @Test
   void gatewayComparesPacs008WithTheEarlierPayments() throws IOException, InterruptedException {
-    String message =
-        IsoMessages.createMessage("pacs008", UUID.fromString(LETTER_UUID))
-            .replace("10.00", "1.00")
-            .replace(
-                "<CdtrAgt>", "<DbtrAgtAcct><Id><Othr><Id>1</Id></Othr></Id></DbtrAgtAcct><CdtrAgt>")
-            .replace("<Cdtr>", "<CdtrAgtAcct><Id><Othr><Id>2</Id></Othr></Id></CdtrAgtAcct><Cdtr>");
+    String message = createMessage(UUID.fromString(LETTER_UUID));
     String newId = UUID.randomUUID().toString();
     try (GatewayProcess gateway = new GatewayProcess(profileFile)) {
       gateway.waitUntilReady();
@@ -192,6 +201,14 @@ class UetrOnlyResendTest {
           200,
           newId.replace("-", ""));
     }
+  }
+
+  private static String createMessage(UUID uetr) throws IOException {
+    return IsoMessages.createMessage("pacs008", uetr)
+        .replace("10.00", "1.00")
+        .replace(
+            "<CdtrAgt>", "<DbtrAgtAcct><Id><Othr><Id>1</Id></Othr></Id></DbtrAgtAcct><CdtrAgt>")
+        .replace("<Cdtr>", "<CdtrAgtAcct><Id><Othr><Id>2</Id></Othr></Id></CdtrAgtAcct><Cdtr>");
   }
 
   private void assertCommand(String command, int expectedExitCode, String expectedText) {

@@ -396,13 +396,28 @@ public final class BankClient extends AccountReader {
 
   /**
    * Finds the settled payment or the reservation to this bank that {@code payerBankId} made under
-   * the ID or alternate ID {@code key}. It needs only this bank's region.
+   * the ID or alternate ID {@code key}, also if a resend added that. For a payment from before this
+   * bank's migration it may give a credit copy. It needs only this bank's region.
    */
   public CompletableFuture<Verified<Optional<TransferReceipt>>> findIncomingPayment(
       int payerBankId, UUID key) {
     ClientSettings.requireInRange("payerBankId", payerBankId, 0, Integer.MAX_VALUE);
     SettlementQuery.IncomingPayment query =
         new SettlementQuery.IncomingPayment(payerBankId, requireNonNull(key, "key"), getBankId());
+    return runSettlementRead(reader -> reader.findIncomingPayment(query));
+  }
+
+  /**
+   * Like {@link #findIncomingPayment}, for the payer with the lowest ID from {@code
+   * firstPayerBankId} on that has such a payment. It gives the payer's own entry instead of a
+   * credit copy.
+   */
+  public CompletableFuture<Verified<Optional<TransferReceipt>>> findNextIncomingPayment(
+      int firstPayerBankId, UUID key) {
+    ClientSettings.requireInRange("firstPayerBankId", firstPayerBankId, 0, Integer.MAX_VALUE);
+    SettlementQuery query =
+        new SettlementQuery.NextIncomingPayment(
+            firstPayerBankId, requireNonNull(key, "key"), getBankId());
     return runSettlementRead(reader -> reader.findIncomingPayment(query));
   }
 

@@ -162,6 +162,11 @@ public record PaymentKeys(UUID id, @Nullable UUID alternateId, boolean hasDerive
     return new PaymentKeys(parseDigits(text), findNameKey(text));
   }
 
+  /** Returns the UUID that {@code text} spells without hyphens, be it reserved or not, or null. */
+  public static @Nullable UUID findDigitsUuid(String text) {
+    return UUID_DIGITS.matcher(text).matches() ? parseDigits(text) : null;
+  }
+
   private static UUID parseDigits(String text) {
     return new UUID(
         HexFormat.fromHexDigitsToLong(text, 0, 16), HexFormat.fromHexDigitsToLong(text, 16, 32));

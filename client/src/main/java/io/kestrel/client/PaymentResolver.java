@@ -6,6 +6,7 @@ import io.kestrel.client.internal.legacy.LegacyClaims;
 import io.kestrel.client.internal.legacy.LegacyReferences;
 import io.kestrel.client.internal.lookup.PaymentComparison;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.transfer.PaymentContent;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKind;
 import io.kestrel.protocol.transfer.UetrLinks;
@@ -149,7 +150,7 @@ public final class PaymentResolver {
         || Stream.concat(
                 Stream.of(requireNonNullElse(correctedContent, transfer)),
                 duplicates.stream().map(TransferReceipt::getTransfer))
-            .filter(candidate -> !isCancellation(candidate))
+            .filter(PaymentContent::hasContent)
             .limit(1)
             .allMatch(content -> PaymentComparison.hasEqualContent(content, first, mayHaveHistory));
   }
@@ -291,7 +292,7 @@ public final class PaymentResolver {
   /** Makes a look-up agree with a resend that has corrected the content under its key. */
   private void readCorrectedContent() {
     duplicates.stream()
-        .filter(duplicate -> !isCancellation(duplicate.getTransfer()))
+        .filter(duplicate -> PaymentContent.hasContent(duplicate.getTransfer()))
         .limit(1)
         .filter(this::hasOtherContent)
         .forEach(
@@ -334,7 +335,7 @@ public final class PaymentResolver {
    */
   private boolean isResendOf(Transfer first, Transfer earlier, Transfer later) {
     return isCancellation(first)
-        || isCancellation(earlier)
+        || !PaymentContent.hasContent(earlier)
         || (PaymentComparison.hasEqualContent(earlier, first, mayHaveHistory)
             && (!mayHaveHistory
                 || !LegacyReferences.mayBeDerived(first)

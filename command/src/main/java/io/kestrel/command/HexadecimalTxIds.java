@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.Collection;
 import java.util.HashMap;
@@ -13,17 +14,20 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Release 0.4.0 paid an ID of 32 hexadecimal digits that starts with a letter without the key of
- * that text as a {@code TxId}. A submission of the {@code TxId} must record that key first.
+ * A {@code TxId} of 32 hexadecimal digits is also a UUID without hyphens. This class records what
+ * keeps one text from being paid under both readings, where the payments' own keys do not.
  */
 public final class HexadecimalTxIds {
   private HexadecimalTxIds() {}
 
   /**
-   * Makes each of {@code transactionIds} lead to the payment that 0.4.0 made under its text, if
-   * there is one. Blocks, and returns false if one such entry has no final outcome.
+   * Makes each of {@code transactionIds} lead to the payment that 0.4.0 made under its text as an
+   * ID, if there is one: that lacks the key of the {@code TxId}. Blocks, and returns false if one
+   * such entry has no final outcome.
    */
   public static boolean linkTransactionIds(
       Collection<String> transactionIds,
@@ -53,6 +57,37 @@ public final class HexadecimalTxIds {
                         .withDerivedId(true))
             .map(submit)
             .toList();
+    return awaitFinalOutcomes(outcomes);
+  }
+
+  /**
+   * Returns the key that shows that a bank with {@link KeyPolicy#UETR_ONLY} has used the digits of
+   * {@code uuid} as a {@code TxId}. No payment has that key, so the bank can reuse the {@code
+   * TxId}.
+   */
+  static UUID deriveMarkerKey(UUID uuid) {
+    return PaymentKeys.deriveKey("hexadecimal-txid", uuid.toString());
+  }
+
+  /**
+   * Returns the cancellation of the {@link #deriveMarkerKey marker} that must be recorded before a
+   * transaction, or null if {@code transactionId} cannot be taken for another UUID than {@code
+   * uetr}.
+   */
+  public static @Nullable Transfer createMarker(UUID uetr, String transactionId) {
+    UUID uuid = PaymentKeys.findDigitsUuid(transactionId.strip());
+    return uuid == null || uuid.equals(uetr)
+        ? null
+        : Transfer.createCancellation(deriveMarkerKey(uuid), null);
+  }
+
+  /** Blocks, and returns false if one of {@code markers} has no final outcome. */
+  public static boolean recordMarkers(
+      Stream<Transfer> markers, Function<Transfer, CompletableFuture<Outcome>> submit) {
+    return awaitFinalOutcomes(markers.distinct().map(submit).toList());
+  }
+
+  private static boolean awaitFinalOutcomes(List<CompletableFuture<Outcome>> outcomes) {
     return outcomes.stream()
         .map(CompletableFuture::join)
         .allMatch(

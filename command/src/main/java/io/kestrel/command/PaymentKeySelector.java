@@ -8,6 +8,7 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.KeyPolicy;
+import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.support.InputException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,6 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies a bank's key policy to users' identifiers, and cancels payments by them. Thread-safe. */
 public final class PaymentKeySelector {
+  private static final Outcome UNPREPARED_OUTCOME =
+      new Outcome.Unknown(
+          "a hexadecimal TxId needs an entry before its payment, and that has no receipt; repeat"
+              + " the call with the same IDs");
+
   private final BankClient bank;
   private final CallAwaiter awaiter;
 
@@ -65,7 +71,14 @@ public final class PaymentKeySelector {
     List<UUID> keys =
         identifiers.stream().flatMap(identifier -> identifier.keys().toList().stream()).toList();
     return bank.beginCall(keys)
-        .runSteps(client -> submit.apply(selectClients(client, identifiers)), mapUnsent);
+        .runSteps(
+            client -> {
+              boolean isUetrOnly = isUetrOnly(client, identifiers);
+              return prepareTransactionIds(client, identifiers, isUetrOnly)
+                  ? submit.apply(selectClients(client, identifiers, isUetrOnly))
+                  : CompletableFuture.completedFuture(mapUnsent.apply(UNPREPARED_OUTCOME));
+            },
+            mapUnsent);
   }
 
   /**
@@ -79,7 +92,8 @@ public final class PaymentKeySelector {
         .join();
   }
 
-  private List<BankClient> selectClients(BankClient client, List<PaymentIdentifier> identifiers) {
+  /** Returns false without a read if no identifier depends on the key policy. */
+  private boolean isUetrOnly(BankClient client, List<PaymentIdentifier> identifiers) {
     List<PaymentIdentifier> dependents =
         identifiers.stream()
             .filter(
@@ -88,12 +102,22 @@ public final class PaymentKeySelector {
                         || !identifier.hasUuid()
                         || identifier.isAmbiguousUuid())
             .toList();
-    boolean isUetrOnly =
-        !dependents.isEmpty()
-            && readCoveringIdentity(client, dependents).keyPolicy() == KeyPolicy.UETR_ONLY;
+    return !dependents.isEmpty()
+        && readCoveringIdentity(client, dependents).keyPolicy() == KeyPolicy.UETR_ONLY;
+  }
+
+  /** Returns false if an entry of {@link HexadecimalTxIds} has no final outcome. */
+  private boolean prepareTransactionIds(
+      BankClient client, List<PaymentIdentifier> identifiers, boolean isUetrOnly) {
     if (!isUetrOnly) {
-      linkTransactionIds(client, identifiers);
+      return linkTransactionIds(client, identifiers);
     }
+    rejectFormerTransactionIds(client, identifiers);
+    return recordMarkers(client, identifiers);
+  }
+
+  private static List<BankClient> selectClients(
+      BankClient client, List<PaymentIdentifier> identifiers, boolean isUetrOnly) {
     return identifiers.stream()
         .map(
             identifier -> {
@@ -108,26 +132,59 @@ public final class PaymentKeySelector {
         .toList();
   }
 
-  private void linkTransactionIds(BankClient client, List<PaymentIdentifier> identifiers) {
-    boolean isLinked =
-        HexadecimalTxIds.linkTransactionIds(
-            identifiers.stream()
-                .flatMap(identifier -> Stream.ofNullable(identifier.transactionId()))
-                .toList(),
-            keys -> {
-              Map<UUID, TransferReceipt> entries = new HashMap<>();
-              keys.stream()
-                  .gather(Gatherers.windowFixed(BankClient.MAX_LOOKUP_COUNT))
-                  .forEach(
-                      page -> entries.putAll(awaiter.awaitCall(client.findEntries(page)).value()));
-              return entries;
-            },
-            client.withConfirmedNew()::submit);
-    if (!isLinked) {
-      throw new InputException(
-          "a TxId is the ID of a recorded payment, and cannot be linked to that now; try later, or"
-              + " pass it as the ID");
+  /** A recorded UUID cannot pay again, so its retry keeps its outcome. */
+  private void rejectFormerTransactionIds(BankClient client, List<PaymentIdentifier> identifiers) {
+    List<UUID> ids =
+        identifiers.stream()
+            .filter(PaymentIdentifier::isAmbiguousUuid)
+            .filter(identifier -> !identifier.isConfirmedNew())
+            .map(identifier -> identifier.keys().id())
+            .toList();
+    Map<UUID, TransferReceipt> entries =
+        findEntries(
+            client,
+            ids.stream()
+                .flatMap(id -> Stream.of(id, HexadecimalTxIds.deriveMarkerKey(id)))
+                .distinct()
+                .toList());
+    for (UUID id : ids) {
+      if (entries.containsKey(HexadecimalTxIds.deriveMarkerKey(id)) && !entries.containsKey(id)) {
+        throw new InputException(
+            "the ID was the TxId of a transaction, and this bank's payments are not recorded under"
+                + " their TxIds, so pass the payment's UETR; for another payment, pass the ID with"
+                + " its hyphens, "
+                + id);
+      }
     }
+  }
+
+  private static boolean recordMarkers(BankClient client, List<PaymentIdentifier> identifiers) {
+    Stream<Transfer> markers =
+        identifiers.stream()
+            .filter(PaymentIdentifier::hasTransactionId)
+            .flatMap(
+                identifier ->
+                    Stream.ofNullable(
+                        HexadecimalTxIds.createMarker(
+                            identifier.keys().id(), requireNonNull(identifier.transactionId()))));
+    return HexadecimalTxIds.recordMarkers(markers, client::submit);
+  }
+
+  private Map<UUID, TransferReceipt> findEntries(BankClient client, List<UUID> keys) {
+    Map<UUID, TransferReceipt> entries = new HashMap<>();
+    keys.stream()
+        .gather(Gatherers.windowFixed(BankClient.MAX_LOOKUP_COUNT))
+        .forEach(page -> entries.putAll(awaiter.awaitCall(client.findEntries(page)).value()));
+    return entries;
+  }
+
+  private boolean linkTransactionIds(BankClient client, List<PaymentIdentifier> identifiers) {
+    return HexadecimalTxIds.linkTransactionIds(
+        identifiers.stream()
+            .flatMap(identifier -> Stream.ofNullable(identifier.transactionId()))
+            .toList(),
+        keys -> findEntries(client, keys),
+        client.withConfirmedNew()::submit);
   }
 
   private BankIdentity readCoveringIdentity(

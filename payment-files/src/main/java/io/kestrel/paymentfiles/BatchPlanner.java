@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -203,8 +204,7 @@ final class BatchPlanner {
     boolean hasUncertainRow =
         matches.getMatchedCount() < earlierMatches.assignment().getMatchedCount();
     matches.readPayments(this::readLabels);
-    matches.matchRows(
-        row -> listLabels(row.transfer(), FileTag.createForRow(row, 0)).subList(0, 1));
+    matches.matchRows(row -> listRowLabels(row, 1));
     // A spreadsheet drops trailing zeros. If a file has some, they count unless all its rows match
     // without them.
     TransferIdMap undecidedRows = new TransferIdMap();
@@ -213,7 +213,7 @@ final class BatchPlanner {
           if (batch.hasTrailingZeros()) {
             undecidedRows.putValue(row.transfer().id(), row.line());
           }
-          return listLabels(row.transfer(), FileTag.createForRow(row, 0));
+          return listRowLabels(row, 2);
         });
     FileTag tag = FileTag.findTag(start.getTransfer());
     boolean isFinished =
@@ -297,6 +297,17 @@ final class BatchPlanner {
               }
             });
     return labels;
+  }
+
+  /**
+   * Returns the first {@code count} of {@link #listLabels} for each details hash of {@code row}.
+   */
+  private static List<String> listRowLabels(Instruction row, int count) {
+    return Stream.of(row.hashDetails(), row.hashFourthReleaseDetails())
+        .distinct()
+        .map(hash -> new FileTag(hash, 0, row.details().fractionsHash()))
+        .flatMap(tag -> listLabels(row.transfer(), tag).stream().limit(count))
+        .toList();
   }
 
   /** Returns a row's label with its trailing zeros, and that without them. */

@@ -83,7 +83,7 @@ final class CsvReader {
     Reader text = new BufferedReader(characters);
     CsvHeader header = readHeader(text);
     CsvRowValidator validator = new CsvRowValidator(header, decimalSeparator);
-    TotalsRow totals = new TotalsRow(header, decimalSeparator, spool);
+    TotalsRow totals = new TotalsRow(header, decimalSeparator, spool, hasControlTotal);
     CSVParser parser = header.format().parse(text);
     Iterator<CSVRecord> records = parser.iterator();
     CSVRecord lastRow = null;
@@ -106,6 +106,7 @@ final class CsvReader {
         lastLine = line;
       }
     }
+    totals.checkLastPayment();
     if (lastRow != null) {
       List<String> cells = lastRow.toList();
       boolean isTerminated =
@@ -128,7 +129,8 @@ final class CsvReader {
             Instruction row = parseRow(header, cells, line);
             totals.validatePayment(
                 cells,
-                new BigDecimal(Amounts.format(row.transfer().amount(), row.transfer().currency())));
+                new BigDecimal(Amounts.format(row.transfer().amount(), row.transfer().currency())),
+                line);
             return row;
           });
     }

@@ -143,11 +143,16 @@ final class CsvRowValidator {
           "the last row has %d cells, expected the header's %d, so the file may be truncated; get the complete file, or add the empty cells"
               .formatted(cells.size(), header.names().size()));
     }
-    if (isTruncatable && !isTerminated && !(column == Column.AMOUNT && hasControlTotal)) {
+    // A truncated detail would bind the name of a --batch to other rows than the complete file has.
+    boolean isBatchDetail =
+        column == null && !header.hasColumn(Column.ID) && cells.size() == header.names().size();
+    if ((isTruncatable || isBatchDetail)
+        && !isTerminated
+        && !(column == Column.AMOUNT && hasControlTotal)) {
       throw new IllegalArgumentException(
-          "the file ends in %s=\"%s\" without a line end, so that value may be truncated; if it is complete, %sadd a line end"
+          "the file ends in %.70s=\"%.70s\" without a line end, so that value may be truncated; if it is complete, %sadd a line end"
               .formatted(
-                  requireNonNull(column).getName(),
+                  column == null ? header.names().get(cells.size() - 1) : column.getName(),
                   cells.getLast(),
                   column == Column.AMOUNT
                       ? "pass the sum of all amounts as --control-total, or "

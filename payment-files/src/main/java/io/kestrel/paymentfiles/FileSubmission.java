@@ -7,6 +7,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentResolver;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.internal.legacy.LegacyClaims;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.HexadecimalTxIds;
 import io.kestrel.paymentfiles.iso20022.RefusalException;
@@ -24,6 +25,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -34,6 +36,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a validated payment file against the ledger. */
@@ -121,17 +125,44 @@ final class FileSubmission {
     LedgerClient.BankStatus status =
         Retries.repeatWhile(
             bank::readStatus, answer -> answer.staleness() != null, bank.getTimeout());
+    if (status.migrationPosition().isEmpty() && status.staleness() != null) {
+      throw new CommandFailure(
+          "nothing was sent, since " + status.staleness() + "; run the same command again");
+    }
     if (status.migrationPosition().isEmpty()) {
       throw new CommandFailure(
           "nothing was sent, since the bank is not migrated; upgrade all of its programs, and then"
               + " run 'kestrel bank migrate' (docs/upgrades.md)");
     }
     String keyError = spool.findKeyError(status.keyPolicy());
-    if (keyError != null) {
-      throw new InputException(
-          "%s is invalid, and nothing was sent:\n  %s".formatted(sourceName, keyError));
+    String error = keyError == null ? findDeferredError(bank, spool, status.keyPolicy()) : keyError;
+    if (error != null) {
+      throw createInvalidInput(sourceName, error);
     }
     return status;
+  }
+
+  static InputException createInvalidInput(String sourceName, String error) {
+    return new InputException(
+        "%s is invalid, and nothing was sent:\n  %s".formatted(sourceName, error));
+  }
+
+  /** A row with a recorded key moves no money, so its deferred error does not apply. */
+  private static @Nullable String findDeferredError(
+      LedgerClient bank, InstructionSpool spool, @Nullable KeyPolicy policy) {
+    List<InstructionSpool.DeferredError> errors = spool.listDeferredErrors();
+    Map<UUID, TransferReceipt> entries =
+        bank.findEntries(errors.stream().flatMap(error -> error.keys().stream()).toList());
+    return errors.stream()
+        .filter(
+            error ->
+                error.keys().stream()
+                    .limit(policy == KeyPolicy.UETR_ONLY ? 1 : Transfer.MAX_KEY_COUNT)
+                    .map(entries::get)
+                    .allMatch(entry -> entry == null || LegacyClaims.isClaim(entry.getTransfer())))
+        .map(InstructionSpool.DeferredError::formatText)
+        .findFirst()
+        .orElse(null);
   }
 
   private CompletableFuture<Outcome> submitRow(Instruction row) {
@@ -197,10 +228,20 @@ final class FileSubmission {
                         ? ids.transactionId()
                         : "")
             .toList();
-    if (status.keyPolicy() != KeyPolicy.UETR_ONLY
-        && !HexadecimalTxIds.linkTransactionIds(transactionIds, bank::findEntries, bank::submit)) {
+    boolean isRecorded =
+        status.keyPolicy() == KeyPolicy.UETR_ONLY
+            ? HexadecimalTxIds.recordMarkers(
+                IntStream.range(0, rows.size())
+                    .mapToObj(
+                        index ->
+                            HexadecimalTxIds.createMarker(
+                                rows.get(index).transfer().id(), transactionIds.get(index)))
+                    .flatMap(Stream::ofNullable),
+                bank::submit)
+            : HexadecimalTxIds.linkTransactionIds(transactionIds, bank::findEntries, bank::submit);
+    if (!isRecorded) {
       throw new CommandFailure(
-          "a TxId is the ID of a recorded payment, and cannot be linked to that now");
+          "a hexadecimal TxId needs an entry before its payment, and that has no receipt");
     }
   }
 
@@ -279,11 +320,14 @@ final class FileSubmission {
     Route route = result.instruction().route();
     return result.status() == InstructionResult.Status.REFUSED
         || (result.status() == InstructionResult.Status.CONFLICT
-            && route != null
-            && (!route.hasBothAccounts()
+            && ((route != null && !route.hasBothAccounts())
                 || (result.receipt() != null
-                    && FileTag.hasExactDetails(
-                        result.instruction(), result.receipt().getTransfer()))));
+                    && isRespelling(result.instruction(), result.receipt().getTransfer()))));
+  }
+
+  private static boolean isRespelling(Instruction row, Transfer recorded) {
+    return FileTag.hasEquivalentDetails(row, recorded)
+        && !Objects.equals(row.hashDetails(), recorded.detailsHash());
   }
 
   /** Resolves each of {@code results} by its row's keys, in the same order. */
@@ -331,7 +375,7 @@ final class FileSubmission {
             : stated;
     Transfer transfer =
         recorded instanceof Outcome.Conflict(TransferReceipt payment)
-                && FileTag.hasExactDetails(row, payment.getTransfer())
+                && isRespelling(row, payment.getTransfer())
             ? createTransfer(row).withDetailsHash(payment.getTransfer().detailsHash())
             : createTransfer(row);
     PaymentResolver resolver = resolveTransfer(transfer, entries);

@@ -1,6 +1,10 @@
 package io.kestrel.paymentfiles;
 
+import static java.util.Objects.requireNonNull;
+
+import io.kestrel.paymentfiles.iso20022.Route;
 import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.transfer.TransactionHashes;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.Arrays;
 import java.util.Objects;
@@ -12,17 +16,35 @@ import org.jspecify.annotations.Nullable;
  * repeated payment from another one under a reused ID, and a resumed file from an overlapping one.
  *
  * @param detailsHash null if the row has no details
- * @param rowsHash of the file's set of IDs, or of all rows of a {@code --batch}
+ * @param rowsHash of the file's set of IDs, or of all rows of a {@code --batch}. For a transaction
+ *     it is encoded by {@link TransactionHashes}.
  * @param variantHash tells details with one {@code detailsHash} apart. It is the {@link
  *     RowDetails#exactHash} of a transaction, and the {@link RowDetails#fractionsHash} of a CSV row
  *     or of a transaction that release 0.4.0 paid.
  */
 record FileTag(@Nullable Hash detailsHash, long rowsHash, long variantHash) {
   static FileTag createForRow(Instruction row, long rowsHash) {
-    return new FileTag(
-        row.hashDetails(),
-        rowsHash,
-        row.route() == null ? row.details().fractionsHash() : row.details().exactHash());
+    Route route = row.route();
+    return route == null
+        ? new FileTag(row.hashDetails(), rowsHash, row.details().fractionsHash())
+        : new FileTag(
+            row.hashDetails(),
+            TransactionHashes.encodeUpperHalf(hashPayeeAgent(route), rowsHash),
+            row.details().exactHash());
+  }
+
+  private static short hashPayeeAgent(Route route) {
+    return (short) TransferIds.computeHash("agent", route.payee().formatAgentIds());
+  }
+
+  /**
+   * Returns whether {@code recorded} shows that its message named the payee by other identifiers.
+   */
+  static boolean hasOtherPayeeAgent(Route route, Transfer recorded) {
+    UUID fileHash = recorded.fileHash();
+    return fileHash != null
+        && TransactionHashes.hasMarker(fileHash)
+        && TransactionHashes.getAgentHash(fileHash) != hashPayeeAgent(route);
   }
 
   /** Returns null for a transfer that is not from a file. */
@@ -41,18 +63,22 @@ record FileTag(@Nullable Hash detailsHash, long rowsHash, long variantHash) {
   }
 
   /**
-   * Returns whether {@code recorded} has the exact hash of the transaction {@code row}. Its details
-   * hash may then still differ, by the spelling of {@code EndToEndId} or by punctuation.
+   * Returns whether {@code recorded} has the details of {@code row}, whatever {@link
+   * Instruction#hashDetails} gives: the exact hash of a transaction, or the hash that release 0.4.0
+   * gave a CSV row.
    */
-  static boolean hasExactDetails(Instruction row, Transfer recorded) {
+  static boolean hasEquivalentDetails(Instruction row, Transfer recorded) {
     FileTag tag = findTag(recorded);
-    return row.route() != null && tag != null && tag.variantHash == row.details().exactHash();
+    return tag != null
+        && (row.route() == null
+            ? tag.detailsHash != null && tag.detailsHash.equals(row.hashFourthReleaseDetails())
+            : tag.variantHash == row.details().exactHash());
   }
 
   /** Returns whether {@code recorded} has the details of {@code row}, which has its accounts. */
   static boolean hasEqualDetails(Instruction row, Transfer recorded) {
     FileTag tag = findTag(recorded);
-    return hasExactDetails(row, recorded)
+    return hasEquivalentDetails(row, recorded)
         || (Objects.equals(row.hashDetails(), recorded.detailsHash())
             && (row.route() == null
                 || tag == null
@@ -73,8 +99,11 @@ record FileTag(@Nullable Hash detailsHash, long rowsHash, long variantHash) {
     if (tag == null) {
       return Match.UNTAGGED;
     }
-    return tag.rowsHash == rowsHash
-            && (row.route() != null || tag.variantHash == row.details().fractionsHash())
+    boolean hasEqualRows =
+        row.route() == null
+            ? tag.rowsHash == rowsHash
+            : TransactionHashes.hasRowsHash(requireNonNull(recorded.fileHash()), rowsHash);
+    return hasEqualRows && (row.route() != null || tag.variantHash == row.details().fractionsHash())
         ? Match.SAME_FILE
         : Match.OTHER_FILE;
   }

@@ -11,7 +11,6 @@ import io.kestrel.command.CommandFailure;
 import io.kestrel.command.Staleness;
 import io.kestrel.paymentfiles.iso20022.RefusalException;
 import io.kestrel.paymentfiles.iso20022.TransactionStatus;
-import io.kestrel.protocol.directory.AgentId;
 import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.List;
@@ -34,17 +33,12 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
 
   /** {@code name} tells the follow-ups of one original apart. */
   static UUID deriveKey(FollowUp followUp, String name) {
-    List<String> payerIds =
-        followUp.route().payer().agents().stream()
-            .limit(1)
-            .flatMap(agent -> agent.ids().stream())
-            .map(AgentId::text)
-            .toList();
+
     return PaymentKeys.deriveKey(
         "follow-up",
         String.join(
             ";",
-            String.join(",", payerIds),
+            followUp.route().payer().formatAgentIds(),
             followUp.ids().listKeys().stream().map(UUID::toString).collect(Collectors.joining(",")),
             Long.toString(followUp.position()),
             Long.toString(followUp.route().payer().statedAccount()),

@@ -22,13 +22,16 @@ final class FollowUpParser {
 
   /**
    * A return or a recall has its payment's UETR, so a status of either must not be applied to that
-   * payment.
+   * payment. An account report only shows a payment.
    */
   private static final Pattern OTHER_MESSAGE_NAME =
-      Pattern.compile("(?!pacs\\.00[89])[a-z]{4}\\.[0-9]{3}", Pattern.CASE_INSENSITIVE);
+      Pattern.compile(
+          "(?!pacs\\.00[89]|camt\\.05[234])[a-z]{4}\\.[0-9]{3}", Pattern.CASE_INSENSITIVE);
 
   /** Null before the first original group. */
   private @Nullable String groupStatus;
+
+  private String groupReasonCode = "";
 
   /** Takes a message-level {@code OrgnlGrpInf} or {@code OrgnlGrpInfAndSts}. */
   void addOriginalGroup(MessageElement group) {
@@ -38,6 +41,7 @@ final class FollowUpParser {
       throw FieldParser.createError("GrpSts", status, "the same in every OrgnlGrpInfAndSts");
     }
     groupStatus = status;
+    groupReasonCode = group.getText("RtrRsnInf", "Rsn", "Cd");
   }
 
   FollowUp parseTransaction(MessageKind kind, MessageElement header, MessageElement transaction) {
@@ -77,7 +81,9 @@ final class FollowUpParser {
         transaction.getText("RtrId"),
         kind == MessageKind.STATUS_REPORT
             ? parseStatus(transaction)
-            : transaction.getText("RtrRsnInf", "Rsn", "Cd"));
+            : transaction.findElement("RtrRsnInf") == null
+                ? groupReasonCode
+                : transaction.getText("RtrRsnInf", "Rsn", "Cd"));
   }
 
   private String parseStatus(MessageElement transaction) {

@@ -2,12 +2,15 @@ package io.kestrel.paymentfiles;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
+import io.kestrel.client.internal.legacy.LegacyReferences;
+import io.kestrel.command.CommandFailure;
 import io.kestrel.command.Staleness;
 import io.kestrel.paymentfiles.iso20022.RefusalException;
 import io.kestrel.paymentfiles.iso20022.TransactionStatus;
@@ -160,11 +163,18 @@ final class FollowUpProcessor {
       }
       throw refusal;
     }
-    Transfer recorded = payment.getTransfer();
+    Transfer recorded = incoming.readPayersEntry(payment).getTransfer();
     if (recorded.amount() != row.transfer().amount()
         || !recorded.currency().equals(row.transfer().currency())) {
       return TransactionStatus.createConflict(
           "the amount differs from that of the payment at position=" + payment.getPosition());
+    }
+    if (LegacyReferences.mayBeDerived(recorded)) {
+      return TransactionStatus.createUnrecorded(
+          State.UNRESOLVED,
+          "NARR",
+          "the payment at position=%d has these identifiers and this amount, but a release before 0.4.0 may have made it, so its details cannot be compared; confirm them with the payer"
+              .formatted(payment.getPosition()));
     }
     if (!FileTag.hasEqualDetails(
         row.withAccounts(recorded.payerAccount(), recorded.payeeAccount()), recorded)) {
@@ -204,12 +214,13 @@ final class FollowUpProcessor {
     }
   }
 
+  /** Release 0.4.0 recorded no reason code that only the message's {@code OrgnlGrpInf} had. */
   private static boolean isSameReturn(
       Transfer recorded, long originalPosition, long amount, byte[] reference) {
     return recorded.action() instanceof Action.Return action
         && action.originalPosition() == originalPosition
         && recorded.amount() == amount
-        && Arrays.equals(recorded.reference(), reference);
+        && (recorded.reference().length == 0 || Arrays.equals(recorded.reference(), reference));
   }
 
   private TransactionStatus returnPayment(
@@ -252,6 +263,11 @@ final class FollowUpProcessor {
                         amount.minorUnits(),
                         reference,
                         bank.getRecoveryCount()));
+    if (outcome instanceof Outcome.Conflict(TransferReceipt receipt)
+        && isSameReturn(
+            receipt.getTransfer(), credit.getPosition(), amount.minorUnits(), reference)) {
+      outcome = new Outcome.Saved(receipt);
+    }
     // After a conflict, a later transaction may be the one that the ledger has under this ID.
     if (!(outcome instanceof Outcome.Conflict)) {
       synchronized (returnCounts) {
@@ -330,47 +346,69 @@ final class FollowUpProcessor {
     } catch (RefusalException refusal) {
       Integer boundBankId = bindings.findPayerBankId(key);
       if (boundBankId == null) {
+        boundBankId = findUnboundPayerBankId(followUp, null, deriveId);
+      }
+      if (boundBankId == null) {
         throw refusal;
       }
       return requireOriginal(followUp, incoming.getPaymentOfBank(followUp, boundBankId), deriveId);
     }
-    requireNoUnboundExecution(followUp, key, payment, deriveId);
+    if (isNamedByTxIdAlone(followUp) && !isRecorded(key) && !isRecorded(deriveId.apply(payment))) {
+      var _ = findUnboundPayerBankId(followUp, payment, deriveId);
+    }
     int payerBankId = payment.getEntry().getPayerBankId();
-    int boundBankId = bindings.bindKey(key, followUp, payerBankId);
+    int boundBankId;
+    try {
+      boundBankId = bindings.bindKey(key, followUp, payerBankId);
+    } catch (CommandFailure failure) {
+      // The resend of an executed transaction moves no money, so it needs no write.
+      if (!isRecorded(deriveId.apply(payment))) {
+        throw failure;
+      }
+      boundBankId = requireNonNullElse(bindings.findPayerBankId(key), payerBankId);
+    }
     return boundBankId == payerBankId
         ? payment
         : requireOriginal(followUp, incoming.getPaymentOfBank(followUp, boundBankId), deriveId);
   }
 
+  private static boolean isNamedByTxIdAlone(FollowUp followUp) {
+    return followUp.ids().findUetr() == null && followUp.position() == Entry.NO_POSITION;
+  }
+
   /**
-   * Release 0.4.0 recorded no bindings. It may have executed the transaction for another bank's
-   * payment with the same TxId, if the directory has changed since {@code payment}.
+   * Release 0.4.0 recorded no bindings. Returns the bank for whose payment it may have executed the
+   * transaction under an earlier directory, or null.
+   *
+   * @param current the original by the current directory, or null if that gives none
+   * @throws RefusalException if that payment has only the TxId in common with the transaction
    */
-  private void requireNoUnboundExecution(
+  private @Nullable Integer findUnboundPayerBankId(
       FollowUp followUp,
-      UUID bindingKey,
-      TransferReceipt payment,
+      @Nullable TransferReceipt current,
       Function<TransferReceipt, UUID> deriveId) {
-    UUID key = followUp.ids().findTransactionKey();
-    FileTag tag = FileTag.findTag(payment.getTransfer());
-    boolean hasExactHash = tag != null && tag.variantHash() != 0;
-    if (key == null
-        || followUp.ids().findUetr() != null
-        || followUp.position() != Entry.NO_POSITION
-        || hasExactHash) {
-      return;
-    }
-    for (TransferReceipt other : incoming.findPaymentsOfFormerBanks(payment, key)) {
-      if (isRecorded(deriveId.apply(other))
-          && !isRecorded(deriveId.apply(payment))
-          && !isRecorded(bindingKey)) {
+    for (TransferReceipt other : incoming.listCandidates(followUp)) {
+      int bankId = other.getEntry().getPayerBankId();
+      if ((current == null || bankId != current.getEntry().getPayerBankId())
+          && incoming.router().hasChangedSince(other.getPosition())
+          && isRecorded(deriveId.apply(other))) {
+        if (!isNamedByTxIdAlone(followUp)) {
+          return bankId;
+        }
         throw new RefusalException(
             State.UNRESOLVED,
             "RC01",
-            "an equal transaction was executed for the payment at position=%d, and the directory has changed; add the position of the original, which is %d by the current directory"
-                .formatted(other.getPosition(), payment.getPosition()));
+            "an equal transaction was executed for the payment of bank %d at position=%d, and the directory has changed; add the position of the original%s"
+                .formatted(
+                    bankId,
+                    other.getPosition(),
+                    current == null
+                        ? ""
+                        : ", which is %d by the current directory"
+                            .formatted(current.getPosition())));
       }
     }
+    return null;
   }
 
   private boolean isRecorded(UUID id) {
@@ -388,12 +426,10 @@ final class FollowUpProcessor {
   private TransferReceipt requireOriginal(
       FollowUp followUp, TransferReceipt payment, Function<TransferReceipt, UUID> deriveId) {
     UUID uetr = followUp.ids().findUetr();
-    Transfer transfer = payment.getTransfer();
-    // The payee cannot tell a resend that added a UETR from a transaction that reused the TxId.
+    // A transaction that reused the TxId was a conflict, and its UETR leads to no payment.
     if (uetr != null
-        && !uetr.equals(transfer.id())
-        && !uetr.equals(transfer.alternateId())
         && followUp.position() == Entry.NO_POSITION
+        && !incoming.hasKey(payment, uetr)
         && !isRecorded(deriveId.apply(payment))) {
       throw new RefusalException(
           State.UNRESOLVED,
@@ -402,7 +438,9 @@ final class FollowUpProcessor {
               .formatted(payment.getPosition(), uetr));
     }
     String mismatch = followUp.findAmountMismatch(payment);
-    if (mismatch != null) {
+    // After a partial commit, the original's amount is the reserved or the settled one.
+    if (mismatch != null
+        && followUp.findAmountMismatch(incoming.readLatestEntry(payment)) != null) {
       throw new RefusalException("AM09", mismatch);
     }
     return payment;

@@ -18,8 +18,10 @@ import io.kestrel.protocol.transfer.Transfer;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  * CompletionException} or {@link CommandFailure} if a read fails. Thread-safe.
  */
 record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) {
-  private static final int MAX_CONCURRENT_READ_COUNT = 64;
 
   /**
    * Returns the settled payment or leg, or the reservation.
@@ -87,7 +88,8 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
                     ? payerBankId.getAsInt()
                     : positioned.getEntry().getPayerBankId(),
                 ids.listKeys());
-    if (payments.stream().allMatch(payment -> ids.hasOtherUetr(payment.getTransfer()))) {
+    if (payments.stream()
+        .allMatch(payment -> ids.hasOtherUetr(readPayersEntry(payment).getTransfer()))) {
       throw new RefusalException(
           "NOOR",
           "bank %d has received no payment or reservation with these identifiers from this payer"
@@ -118,14 +120,49 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
         && LegacyReferences.mayBeDerived(txIdPayment.getTransfer());
   }
 
-  /** Finds the payments under {@code key} of the banks that its payer's agent may have named. */
-  List<TransferReceipt> findPaymentsOfFormerBanks(TransferReceipt payment, UUID key) {
-    return router.listFormerBankIds(payment.getPosition()).stream()
-        .filter(bankId -> bankId != payment.getEntry().getPayerBankId())
-        .gather(
-            Gatherers.mapConcurrent(MAX_CONCURRENT_READ_COUNT, bankId -> findByKey(bankId, key)))
-        .flatMap(Optional::stream)
+  /** Finds the payments of all banks that {@code followUp} can name, whatever its agents are. */
+  List<TransferReceipt> listCandidates(FollowUp followUp) {
+    TransferReceipt positioned =
+        followUp.position() == Entry.NO_POSITION
+            ? null
+            : findByPosition(followUp.ids(), followUp.position());
+    if (positioned != null || followUp.ids().listKeys().isEmpty()) {
+      return Stream.ofNullable(positioned).toList();
+    }
+    UUID key = followUp.ids().listKeys().getFirst();
+    return Stream.iterate(
+            findNextPayment(0, key),
+            Optional::isPresent,
+            previous -> {
+              int bankId = previous.orElseThrow().getBankId();
+              return bankId == Integer.MAX_VALUE
+                  ? Optional.empty()
+                  : findNextPayment(bankId + 1, key);
+            })
+        .map(Optional::orElseThrow)
         .toList();
+  }
+
+  /**
+   * Returns the entry that has the keys and the details of {@code payment}, which a credit copy
+   * lacks.
+   */
+  TransferReceipt readPayersEntry(TransferReceipt payment) {
+    return payment.getEntry().isCreditCopy()
+        ? findNextPayment(payment.getBankId(), payment.getTransfer().id()).orElseThrow()
+        : payment;
+  }
+
+  /**
+   * Returns whether the payer recorded {@code key} with {@code payment}, or with a resend of it.
+   */
+  boolean hasKey(TransferReceipt payment, UUID key) {
+    Transfer transfer = payment.getTransfer();
+    return key.equals(transfer.id())
+        || key.equals(transfer.alternateId())
+        || findByKey(payment.getBankId(), key)
+            .filter(found -> found.getPosition() == payment.getPosition())
+            .isPresent();
   }
 
   /** The reads start together, so they share the wait for a current ledger. */
@@ -137,8 +174,16 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
   }
 
   private Optional<TransferReceipt> findByKey(int payerBankId, UUID key) {
-    Verified<Optional<TransferReceipt>> answer =
-        Retries.awaitRead(() -> bank.findIncomingPayment(payerBankId, key), bank.getTimeout());
+    return awaitPayment(() -> bank.findIncomingPayment(payerBankId, key));
+  }
+
+  private Optional<TransferReceipt> findNextPayment(int firstPayerBankId, UUID key) {
+    return awaitPayment(() -> bank.findNextIncomingPayment(firstPayerBankId, key));
+  }
+
+  private Optional<TransferReceipt> awaitPayment(
+      Supplier<CompletableFuture<Verified<Optional<TransferReceipt>>>> read) {
+    Verified<Optional<TransferReceipt>> answer = Retries.awaitRead(read, bank.getTimeout());
     if (answer.value().isEmpty()) {
       Staleness.requireCurrent(answer);
     }

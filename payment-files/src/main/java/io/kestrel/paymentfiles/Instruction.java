@@ -83,10 +83,24 @@ public record Instruction(
    * payment's keys.
    */
   public @Nullable Hash hashDetails() {
-    String text = details.canonicalText();
-    if (identifiers instanceof Identifiers.Transaction transaction) {
-      text += ";" + details.fractionsHash() + ";" + transaction.endToEndId();
-    }
+    return identifiers instanceof Identifiers.Transaction
+        ? hashFourthReleaseDetails()
+        : hashText(details.removeTypographicPunctuation());
+  }
+
+  /** Returns the hash of release 0.4.0, in which a CSV row's typographic punctuation counts. */
+  @Nullable Hash hashFourthReleaseDetails() {
+    return hashText(
+        identifiers instanceof Identifiers.Transaction transaction
+            ? details.canonicalText()
+                + ";"
+                + details.fractionsHash()
+                + ";"
+                + transaction.endToEndId()
+            : details.canonicalText());
+  }
+
+  private @Nullable Hash hashText(String text) {
     if (text.isEmpty()) {
       return null;
     }

@@ -34,10 +34,18 @@ import org.jspecify.annotations.Nullable;
  * is thus what was validated, even if the user's file changes meanwhile.
  */
 public final class InstructionSpool implements Closeable {
+  /** The error of a row that is valid only as the resend of a payment under one of {@code keys}. */
+  record DeferredError(int line, List<UUID> keys, String message) {
+    String formatText() {
+      return formatError(line, message);
+    }
+  }
+
   static final int MAX_INSTRUCTION_COUNT = 10_000_000;
   static final int MAX_PAGE_ROW_COUNT = 1024;
   static final int MAX_PAGE_CHARACTER_COUNT = 1 << 22;
   private static final int MAX_ERROR_COUNT = 20;
+  private static final int MAX_DEFERRED_ERROR_COUNT = 65_536;
   private static final int BUFFER_BYTES = 1 << 16;
 
   /** Null if the instructions are in {@link #memory}. */
@@ -51,6 +59,7 @@ public final class InstructionSpool implements Closeable {
   private final List<String> errors = new ArrayList<>();
 
   private final SortedMap<String, BigDecimal> totals = new TreeMap<>();
+  private final List<DeferredError> deferredErrors = new ArrayList<>();
   private @Nullable String repeatedTxIdError;
   private @Nullable String missingUetrError;
   private int instructionCount;
@@ -128,6 +137,25 @@ public final class InstructionSpool implements Closeable {
     }
   }
 
+  /**
+   * Notes the IllegalArgumentException of {@code check} as a {@link DeferredError}, or throws it.
+   */
+  void runCheckUnlessRecorded(Instruction row, Runnable check) {
+    try {
+      check.run();
+    } catch (IllegalArgumentException exception) {
+      if (deferredErrors.size() == MAX_DEFERRED_ERROR_COUNT) {
+        throw exception;
+      }
+      deferredErrors.add(
+          new DeferredError(row.line(), row.listKeys(), String.valueOf(exception.getMessage())));
+    }
+  }
+
+  List<DeferredError> listDeferredErrors() {
+    return List.copyOf(deferredErrors);
+  }
+
   private void encodeInstruction(Instruction instruction) {
     Transfer transfer = instruction.transfer();
     if (instruction.route() == null || instruction.route().hasBothAccounts()) {
@@ -192,10 +220,13 @@ public final class InstructionSpool implements Closeable {
     return new InputException(String.join("\n", errors));
   }
 
-  private void addError(int line, @Nullable String message) {
-    errors.add(
-        "line %d: %s"
-            .formatted(line, String.valueOf(message).replaceAll("[\\p{C}\\p{Zl}\\p{Zp}]", "?")));
+  void addError(int line, @Nullable String message) {
+    errors.add(formatError(line, message));
+  }
+
+  private static String formatError(int line, @Nullable String message) {
+    return "line %d: %s"
+        .formatted(line, String.valueOf(message).replaceAll("[\\p{C}\\p{Zl}\\p{Zp}]", "?"));
   }
 
   /** Throws {@link InputException} with the errors so far, if there are any. */

@@ -144,8 +144,13 @@ final class MessageReader implements MessageParser.Listener {
     try {
       if (getKind().isCreditTransfer()) {
         spool.addInstruction(
-            line, () -> CreditTransferParser.parseTransaction(header, transaction));
-      } else {
+            line,
+            () -> {
+              Instruction row = CreditTransferParser.parseTransaction(header, transaction);
+              spool.runCheckUnlessRecorded(row, () -> SettlementTerms.validateExpiry(transaction));
+              return row;
+            });
+      } else if (spool.runCheck(line, () -> SettlementTerms.validateExpiry(transaction))) {
         spool.addFollowUp(
             line, () -> followUpParser.parseTransaction(getKind(), header, transaction));
       }

@@ -17,6 +17,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
@@ -108,6 +109,11 @@ public final class PaymentFile implements Closeable {
 
   /** Prints the number of transfers and each currency's sum. */
   public void printTotals(OutputOptions output) {
+    List<InstructionSpool.DeferredError> errors = spool.listDeferredErrors();
+    if (!errors.isEmpty() && !options.isMatch) {
+      throw FileSubmission.createInvalidInput(
+          String.valueOf(options.file), errors.getFirst().formatText());
+    }
     Map<String, String> totals = new TreeMap<>();
     spool.getTotals().forEach((currency, sum) -> totals.put(currency, sum.toPlainString()));
     output.print(

@@ -41,6 +41,10 @@ public record RowDetails(
   private static final Pattern PUNCTUATION = Pattern.compile("[\\p{Punct}\\h\\v]+");
   private static final Pattern UNICODE_PUNCTUATION = Pattern.compile("\\p{P}+");
 
+  /** An acute accent is often typed for an apostrophe. */
+  private static final Pattern TYPOGRAPHIC_PUNCTUATION =
+      Pattern.compile("[\\p{P}´&&[^\\p{ASCII}]]+");
+
   /** A separator between digits counts, or 1/11 and 11/1 would be one date. */
   private static final Pattern IGNORED_SEPARATOR = Pattern.compile("(?<!\\p{Nd}) | (?!\\p{Nd})");
 
@@ -132,6 +136,27 @@ public record RowDetails(
     String words =
         PUNCTUATION.matcher(Normalizer.normalize(value, Normalizer.Form.NFC)).replaceAll(" ");
     return IGNORED_SEPARATOR.matcher(words).replaceAll("").toUpperCase(Locale.ROOT);
+  }
+
+  /** Returns {@link #canonicalText} without the punctuation outside ASCII, which that keeps. */
+  String removeTypographicPunctuation() {
+    if (StringUtils.isAsciiPrintable(canonicalText)) {
+      return canonicalText;
+    }
+    return Stream.of(canonicalText.split(",", -1))
+        .map(
+            pair ->
+                Stream.of(pair.split("=", -1))
+                    .map(RowDetails::removeTypographicPunctuation)
+                    .collect(Collectors.joining("=")))
+        .filter(pair -> !pair.endsWith("="))
+        .sorted()
+        .collect(Collectors.joining(","));
+  }
+
+  private static String removeTypographicPunctuation(String value) {
+    Matcher punctuation = TYPOGRAPHIC_PUNCTUATION.matcher(value);
+    return punctuation.find() ? normalizeText(punctuation.replaceAll(" ")) : value;
   }
 
   /** Adds the hash of {@code values}, which ignores only their letter case and punctuation. */

@@ -12,14 +12,11 @@ import io.kestrel.paymentfiles.iso20022.TransactionStatus;
 import io.kestrel.protocol.directory.DirectoryEntry;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.transfer.Transfer;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * lists. Only a current one shows that an identifier is not listed. Thread-safe.
  */
 final class RowRouter {
-  private static final int MAX_SEARCHED_BANK_ID = 256;
-  private static final int UNLISTED_BANK_MARGIN = 8;
 
   private final LedgerClient ledger;
   private @Nullable Directory directory;
@@ -90,7 +85,11 @@ final class RowRouter {
 
   /** Returns whether only an earlier directory could tell if {@code row} is {@code recorded}. */
   boolean isUndecidable(Instruction row, TransferReceipt recorded) {
-    Route.Side payee = requireNonNull(row.route()).payee();
+    Route route = row.route();
+    if (route == null) {
+      return false;
+    }
+    Route.Side payee = route.payee();
     Transfer transfer = recorded.getTransfer();
     if (payee.hasAccount()
         || transfer.detailsHash() != null
@@ -108,24 +107,9 @@ final class RowRouter {
     }
   }
 
-  /** Returns the banks that an identifier may have named at {@code position}, if it has moved. */
-  List<Integer> listFormerBankIds(long position) {
-    return applyDirectory(
-        listing -> {
-          if (listing.getRevision() <= position || listing.listEntries().isEmpty()) {
-            return List.of();
-          }
-          // The directory does not show a bank that is no longer listed.
-          int endId =
-              Math.min(listing.listEntries().getLast().bankId(), MAX_SEARCHED_BANK_ID)
-                  + UNLISTED_BANK_MARGIN;
-          return Stream.concat(
-                  IntStream.range(0, endId).boxed(),
-                  listing.listEntries().stream().map(DirectoryEntry::bankId))
-              .distinct()
-              .toList();
-        },
-        _ -> false);
+  /** Returns whether an identifier may have named another bank at {@code position} than now. */
+  boolean hasChangedSince(long position) {
+    return applyDirectory(listing -> listing.getRevision() > position, _ -> false);
   }
 
   /**
@@ -133,7 +117,10 @@ final class RowRouter {
    * routed it so, and otherwise {@code row}.
    */
   Instruction restoreAccounts(Instruction row, TransferReceipt recorded) {
-    Route route = requireNonNull(row.route());
+    Route route = row.route();
+    if (route == null) {
+      return row;
+    }
     Transfer transfer = recorded.getTransfer();
     boolean hasRecordedPayee =
         route.payee().hasAccount() || row.transfer().payeeAccount() == transfer.payeeAccount();
@@ -148,7 +135,7 @@ final class RowRouter {
                 hasRecordedPayee
                     || (payee == null
                         ? hasHash
-                            && (hasChanged
+                            && ((hasChanged && !FileTag.hasOtherPayeeAgent(route, transfer))
                                 || CreditTransferParser.isDetail(route.payee().getAgentElement()))
                         : mayHavePaidBank(recorded, payee.bankId(), listing));
             return mayBePayee && (hasHash || hasChanged)

@@ -15,29 +15,41 @@ import org.jspecify.annotations.Nullable;
  * never paid. Errors are IllegalArgumentExceptions.
  */
 final class TotalsRow {
-  private static final String LABEL_WORD =
+  static final String LABEL_WORD =
       "(?:sub|zwischen|gesamt|end)?(?:totals?|totale|totaal|totaux|sum|summe|suma|soma|gesamt)";
-  private static final Pattern LABEL = Pattern.compile("(?i)(grand )?" + LABEL_WORD + ":?");
-
-  /** Also finds a label with other words, such as "Total EUR", which a payee's name can be too. */
-  private static final Pattern POSSIBLE_LABEL =
-      Pattern.compile("(?i)(?<!\\p{L})" + LABEL_WORD + "(?!\\p{L})");
+  static final Pattern LABEL = Pattern.compile("(?i)(grand )?" + LABEL_WORD + ":?");
 
   private final CsvHeader header;
   private final SpreadsheetAmounts.@Nullable Separator separator;
   private final InstructionSpool spool;
 
-  /** The line of a row of totals that may be a payment, and has none after it so far, or 0. */
+  private final TotalsDetector detector;
+
+  /** The sum of all amounts then decides whether an ambiguous row is a payment. */
+  private final boolean hasControlTotal;
+
+  /** The line of the row before the current one if it is a total without a label, or 0. */
   private int unlabelledLine;
 
-  private boolean hasPaymentWithText;
+  /** The currency in which a row after that total makes it ambiguous, or empty for every one. */
+  private String unlabelledCurrency = "";
+
+  /** The error of the latest payment, which applies if no other follows, or null. */
+  private @Nullable String lastPaymentError;
+
+  private int lastPaymentLine;
   private BigDecimal previousAmount = BigDecimal.ZERO;
 
   TotalsRow(
-      CsvHeader header, SpreadsheetAmounts.@Nullable Separator separator, InstructionSpool spool) {
+      CsvHeader header,
+      SpreadsheetAmounts.@Nullable Separator separator,
+      InstructionSpool spool,
+      boolean hasControlTotal) {
     this.header = header;
     this.separator = separator;
     this.spool = spool;
+    this.hasControlTotal = hasControlTotal;
+    detector = new TotalsDetector(header);
   }
 
   /**
@@ -59,10 +71,19 @@ final class TotalsRow {
   /** Checks that a row of totals has the sum of its currency, or of all. */
   void validateSum(List<String> cells, int line) {
     // Empty cells may stand for those of the row above.
-    if (listOtherCells(cells, Column.AMOUNT, Column.CURRENCY).isEmpty()
-        && hasAmount(cells, previousAmount)) {
+    if (listOtherCells(cells, Column.AMOUNT, Column.CURRENCY).isEmpty() && !hasControlTotal) {
+      String currency = header.getCell(cells, Column.CURRENCY);
+      boolean repeatsAmount = hasAmount(cells, previousAmount);
+      if ((repeatsAmount && !header.hasColumn(Column.ID))
+          || (!currency.isEmpty() && followsUnlabelledTotal(currency))) {
+        throw new IllegalArgumentException(
+            "the row has only an amount, and may be a total or a payment; complete it, or start it"
+                + " with the label Total");
+      }
       unlabelledLine = line;
+      unlabelledCurrency = repeatsAmount ? "" : currency;
     }
+    lastPaymentError = null;
     BigDecimal sum = computeSum(cells);
     if (!hasAmount(cells, sum)) {
       throw FieldParser.createError(
@@ -74,39 +95,50 @@ final class TotalsRow {
   }
 
   /** Checks that a row with accounts and a currency has no second reading as a row of totals. */
-  void validatePayment(List<String> cells, BigDecimal amount) {
-    int skippedLine = unlabelledLine;
+  void validatePayment(List<String> cells, BigDecimal amount, int line) {
+    int skippedLine =
+        followsUnlabelledTotal(header.getCell(cells, Column.CURRENCY)) ? unlabelledLine : 0;
     unlabelledLine = 0;
+    previousAmount = amount;
+    lastPaymentError = null;
     if (skippedLine > 0) {
       throw new IllegalArgumentException(
           "this payment follows line %d, which has only an amount and may be a payment too; complete that row, or start it with the label Total"
               .formatted(skippedLine));
     }
-    List<String> texts =
-        listOtherCells(cells, Column.AMOUNT, Column.CURRENCY, Column.FROM, Column.TO);
-    // After one payment, an equal amount is too common to be evidence.
-    boolean mayBeLabelled =
-        texts.isEmpty()
-            ? hasPaymentWithText && spool.getInstructionCount() > 1
-            : texts.stream().anyMatch(text -> LABEL.matcher(text).matches())
-                || (spool.getInstructionCount() > 1
-                    && texts.stream().anyMatch(text -> POSSIBLE_LABEL.matcher(text).find()));
-    hasPaymentWithText |= !texts.isEmpty();
-    previousAmount = amount;
     String id = header.getCell(cells, Column.ID);
-    boolean hasLabelAsId = LABEL.matcher(id).matches();
-    if (hasLabelAsId
-        || (mayBeLabelled
-            && (hasAmount(cells, computeSum(cells))
-                || hasAmount(cells, spool.computeControlTotal())))) {
+    if (LABEL.matcher(id).matches()) {
       throw new IllegalArgumentException(
-          "the row with amount=\"%s\" may be a row of totals, but has accounts; remove it or, if it is a payment, %s"
-              .formatted(
-                  header.getCell(cells, Column.AMOUNT),
-                  hasLabelAsId
-                      ? "give it another id than \"%s\", unless that is paid".formatted(id)
-                      : "make it the first row"));
+          describeAmbiguity(
+              cells, "give it another id than \"%s\", unless that is paid".formatted(id)));
     }
+    TotalsDetector.Verdict verdict = detector.addPayment(cells, amount);
+    if (verdict != TotalsDetector.Verdict.PAYMENT && !hasControlTotal) {
+      String error = describeAmbiguity(cells, "pass the sum of all payments as --control-total");
+      if (verdict == TotalsDetector.Verdict.TOTAL) {
+        throw new IllegalArgumentException(error);
+      }
+      lastPaymentError = error;
+      lastPaymentLine = line;
+    }
+  }
+
+  /** Adds the error to the spool if the file's last payment may be a total with a wrong sum. */
+  void checkLastPayment() {
+    if (lastPaymentError != null) {
+      spool.addError(lastPaymentLine, lastPaymentError);
+    }
+  }
+
+  /** A total of one currency may precede the rows of another. */
+  private boolean followsUnlabelledTotal(String currency) {
+    return unlabelledLine > 0
+        && (unlabelledCurrency.isEmpty() || unlabelledCurrency.equalsIgnoreCase(currency));
+  }
+
+  private String describeAmbiguity(List<String> cells, String nextStep) {
+    return "the row with amount=\"%s\" may be a row of totals, but has accounts; remove it or, if it is a payment, %s"
+        .formatted(header.getCell(cells, Column.AMOUNT), nextStep);
   }
 
   private BigDecimal computeSum(List<String> cells) {

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CsvReaderTest {
   private static final String HEADER = "id,from,to,amount,currency\n";
@@ -277,10 +276,58 @@ class CsvReaderTest {
         "may be a row of totals");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,from,to,amount,currency/A1,1,3,10,EUR/A2,1,3,20,EUR/Gesamtbetrag,1,3,30,EUR/",
+        "id,from,to,amount,currency/A1,1,3,10,EUR/A2,1,3,20,EUR/Razem,1,3,34,EUR/",
+        "id,from,to,amount,currency/A1,1,3,10,EUR/Yhteensa,1,3,10,EUR/",
+        "id,from,to,amount,currency,name/A1,1,3,1250,EUR,Al/A2,1,3,12.5,EUR,Bo/A3,1,3,1262.5,EUR,Итого/",
+        "name,from,to,amount,currency/Al,1,3,5,EUR/Bo,1,4,6,EUR/合計,1,4,11,EUR/",
+        "name,from,to,amount,currency/Al,1,3,5,EUR/Bo,1,4,6,EUR/Übertrag,1,4,11,EUR/Cy,1,3,2,EUR/",
+        "name,from,to,amount,currency/Al,1,3,5,EUR/Bo,1,4,6,USD/Toplam,1,4,11,USD/",
+        "name,from,to,amount,currency/Al,1,3,5,EUR/Bo,1,4,6,EUR/Total,1,4,12,EUR/",
+        "name,from,to,amount,currency,note/Al,1,3,10,EUR,a/Bo,1,4,20,EUR,b/Razem,1,4,30,EUR,/",
+        "name,from,to,amount,currency,note/Al,1,3,10,EUR,a/Bo,1,4,20,EUR,b/Razem,1,4,31,EUR,/",
+        "name,from,to,amount,currency/Al,1,3,51,EUR/Bo,1,3,62,EUR/Cy,1,3,73,EUR/Razem,1,3,185,EUR/"
+      })
+  void rejectsAPossibleTotalWithAccountsUnderAnyLabel(String lines) throws IOException {
+    String text = lines.replace('/', '\n');
+    String batchName = lines.startsWith("id") ? null : "payroll";
+
+    assertError(text, batchName, "may be a row of totals", "--control-total");
+    assertThat(readTransfers(text.getBytes(UTF_8), batchName, /* hasControlTotal= */ true))
+        .hasSize((int) text.lines().count() - 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,from,to,amount,currency/A1,1,3,1250,EUR/A2,1,3,12.5,EUR/A3,1,3,1262.5,EUR/",
+        "id,from,to,amount,currency,name/A1,1,3,5,EUR,Al/A2,1,3,6,EUR,Bo/A3,1,3,11,EUR,Cy/",
+        "id,from,to,amount,currency/A1,1,3,5,EUR/A2,1,3,5,EUR/RENT,1,3,5,EUR/",
+        "name,from,to,amount,currency/Al,1,3,10,EUR/Bo,1,3,20,EUR/Cy,1,3,30,EUR/",
+        "name,from,to,amount,currency,note/Al,1,3,5,EUR,a/Bo,1,3,6,EUR,b/Cy,1,3,7,EUR,/"
+      })
+  void acceptsAPaymentThatResemblesTheRowsAbove(String lines) throws IOException {
+    assertThat(readTransfers(lines.replace('/', '\n'), lines.startsWith("id") ? null : "payroll"))
+        .hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,3,5,EUR/,,5,EUR/",
+        "1,3,5,EUR/,,5,EUR/,,5,EUR/",
+        "1,3,5,EUR/1,3,6,EUR/,,11,EUR/1,4,7,EUR/",
+        "1,3,5,EUR/1,3,6,EUR/,,11,EUR/,,11,EUR/"
+      })
+  void rejectsARowWhoseEmptyAccountsMayRepeatThoseAbove(String lines) {
+    assertError(
+        "from,to,amount,currency\n" + lines.replace('/', '\n'), "payroll", "has only an amount");
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "CsvRowValidator accepts a last detail without a line end, also in a batch.",
-      withExceptions = AssertionError.class)
   void rejectsABatchThatIsTruncatedInsideItsLastDetail() {
     assertError(
         "from,to,amount,currency,name\n1,3,10.00,EUR,Anna\n1,3,20.00,EUR,Bob Sch",
@@ -407,8 +454,13 @@ class CsvReaderTest {
   }
 
   private static List<Transfer> readTransfers(byte[] bytes, String batchName) throws IOException {
+    return readTransfers(bytes, batchName, /* hasControlTotal= */ false);
+  }
+
+  private static List<Transfer> readTransfers(
+      byte[] bytes, String batchName, boolean hasControlTotal) throws IOException {
     try (InstructionSpool spool = new InstructionSpool()) {
-      new CsvReader(batchName == null ? null : new NamedBatch(batchName), null, false)
+      new CsvReader(batchName == null ? null : new NamedBatch(batchName), null, hasControlTotal)
           .readInstructions(new RecordLimitInputStream(new ByteArrayInputStream(bytes)), spool);
       return Spools.readTransfers(spool);
     }

@@ -1,9 +1,12 @@
 package io.kestrel.paymentfiles;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.PaymentKeys;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.crypto.Sha256;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.support.InputException;
@@ -20,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files that are edited, interrupted or run concurrently, on a simulated ledger. */
 class EditedFileTest extends FileScenario {
@@ -63,13 +65,47 @@ class EditedFileTest extends FileScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "RowDetails removes only ASCII punctuation from the details of a CSV row.",
-      withExceptions = AssertionError.class)
   void ignoresTypographicPunctuationInCsvDetails() {
     assertThat(submitRows("1,,O'Brien - rent")).isEqualTo("0 settled");
 
     assertThat(submitRows("1,,O’Brien – rent")).isEqualTo("0 already_settled");
+  }
+
+  @Test
+  void ignoresTheRemovalOfTypographicPunctuation() {
+    submitRows("1,,„Rent“ 1–2");
+    submitBatch(",O’Brien", ",Anna");
+
+    assertThat(submitRows("1,,Rent 1-2")).isEqualTo("0 already_settled");
+    assertThat(submitRows("1,,Rent 12")).isEqualTo("1 conflict");
+    assertThat(submitBatch(",O'Brien", ",Anna")).isEqualTo("1 already_settled already_settled");
+    assertThat(ledger.listPayments()).hasSize(3);
+  }
+
+  @Test
+  void recognizesTypographicPunctuationThatTheFourthReleaseHashed() {
+    UUID id = TransferIds.deriveFromColumn("1");
+    byte[] input = "kestrel/file/v2/details:1,3,500,EUR,NOTE=O’BRIEN".getBytes(UTF_8);
+    nextClient.readStatus();
+    nextClient
+        .submit(
+            new Transfer(id, 1, 3, 5_00, "EUR", new byte[0])
+                .withDetailsHash(Hash.fromBytes(Sha256.createDigest().digest(input)))
+                .withFileHash(new UUID(TransferIds.hashSetMember(id), 0)))
+        .join();
+
+    assertThat(submitRows("1,,O’Brien")).isEqualTo("0 already_settled");
+    assertThat(submitRows("1,,O’Neill")).isEqualTo("1 conflict");
+  }
+
+  @Test
+  void matchesAnUnchangedBatchByPositionWhereOnlyTrailingZerosDiffer() {
+    String text = formatCsv("period", "2027.10", "2027.1");
+    LegacyRun.submitBatch(
+        nextClient, "payroll", text, index -> index == 1, /* isSecondRelease= */ true);
+
+    assertThat(submitFile("batch.csv", text, "--batch=payroll", "--unchanged"))
+        .isEqualTo("1 settled already_settled");
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * Records what version 0.1.0 or 0.2.0 records for a file. It shares no derivation of a tag or a
@@ -29,6 +30,16 @@ final class LegacyRun {
       String text,
       int paidCount,
       boolean isSecondRelease) {
+    return submitBatch(client, name, text, index -> index < paidCount, isSecondRelease);
+  }
+
+  /** Pays the rows whose indexes pass {@code isPaid}. */
+  static SimulatedRun submitBatch(
+      SimulatedLedger.Client client,
+      String name,
+      String text,
+      IntPredicate isPaid,
+      boolean isSecondRelease) {
     try (InstructionSpool spool = new InstructionSpool()) {
       NamedBatch batch = new NamedBatch(name);
       new CsvReader(batch, null, false)
@@ -42,7 +53,7 @@ final class LegacyRun {
       }
       return submitRows(
           spool,
-          paidCount,
+          isPaid,
           row -> {
             Transfer transfer = row.transfer();
             String tag =
@@ -76,7 +87,7 @@ final class LegacyRun {
           });
       return submitRows(
           spool,
-          paidCount,
+          index -> index < paidCount,
           row -> {
             String endToEndId = ((Identifiers.Transaction) row.identifiers()).endToEndId();
             String reference =
@@ -94,11 +105,12 @@ final class LegacyRun {
   }
 
   private static SimulatedRun submitRows(
-      InstructionSpool spool, int paidCount, Consumer<Instruction> submitter) throws IOException {
+      InstructionSpool spool, IntPredicate isPaid, Consumer<Instruction> submitter)
+      throws IOException {
     List<SimulatedRun.Row> results = new ArrayList<>();
     spool.forEachInstruction(
         row -> {
-          if (results.size() < paidCount) {
+          if (isPaid.test(results.size())) {
             submitter.accept(row);
           }
           results.add(new SimulatedRun.Row("pending", row.transfer().id()));

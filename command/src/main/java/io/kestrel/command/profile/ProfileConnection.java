@@ -16,6 +16,7 @@ import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,8 @@ public final class ProfileConnection implements AutoCloseable {
   public static Path deriveResendIndexFile(ClientProfile profile, Hash networkId) {
     return profile
         .stateFile()
-        .resolveSibling("resend-index-%.16s-%d".formatted(networkId, profile.bankId()));
+        .resolveSibling(
+            String.format(Locale.ROOT, "resend-index-%.16s-%d", networkId, profile.bankId()));
   }
 
   public ClientProfile getProfile() {

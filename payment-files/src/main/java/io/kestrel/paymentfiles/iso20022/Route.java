@@ -136,6 +136,15 @@ public record Route(Side payer, Side payee) implements Encodable {
           .anyMatch(id -> !directory.isListed(id));
     }
 
+    /** Returns the identifiers of the agent that names the bank, separated by commas. */
+    public String formatAgentIds() {
+      return agents.stream()
+          .limit(1)
+          .flatMap(agent -> agent.ids.stream())
+          .map(AgentId::text)
+          .collect(Collectors.joining(","));
+    }
+
     /** Returns the name of the element that names the bank, or an empty string. */
     public String getAgentElement() {
       return hasAgent() ? agents.getFirst().element : "";

@@ -78,6 +78,11 @@ public final class SettlementTerms {
         "it reports a settlement that has already occurred");
   }
 
+  /** Checks the deadline that release 0.4.0 ignored, and {@link #validateTransaction} omits. */
+  public static void validateExpiry(MessageElement transaction) {
+    rejectDeadline(transaction, "XpryDtTm");
+  }
+
   /** Returns the transaction's settlement date, or else the group's, or null. */
   public static @Nullable LocalDate findDate(MessageElement header, MessageElement transaction) {
     String text = transaction.getText("IntrBkSttlmDt");
@@ -105,7 +110,7 @@ public final class SettlementTerms {
 
   private void validateTimes(MessageElement transaction, @Nullable LocalDate date) {
     DEADLINE_NAMES.forEach(name -> rejectDeadline(transaction, "SttlmTmReq", name));
-    rejectDeadline(transaction, "XpryDtTm");
+
     rejectDeadline(transaction, "AddtlDtTm", "XpryDtTm");
     String earliestTime = transaction.getText("SttlmTmReq", "FrTm");
     if (!earliestTime.isEmpty()) {

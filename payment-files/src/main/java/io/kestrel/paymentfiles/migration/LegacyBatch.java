@@ -63,6 +63,9 @@ final class LegacyBatch {
     OccurrenceAssignment assignment = matchCertainRows();
     int certainCount = assignment.getMatchedCount();
     UUID uncertainId = findUnmatchedId(assignment);
+    // Rows that differ only in trailing zeros have equal labels, and 0.2.0 numbered them in order.
+    assignment.matchRows(
+        row -> listDetailsLabels(row).stream().map(label -> row.transfer().id() + label).toList());
     assignment.matchRows(row -> listTagLabels(row, claimedHashes));
     assignment.matchRows(this::listDetailsLabels);
     assignment.matchRows(row -> List.of(formatPositionLabel(row.transfer())));
@@ -130,7 +133,7 @@ final class LegacyBatch {
                 formatDetailsLabel(
                     tag.detailsHash(),
                     claimedTag == null ? "" : LegacyFormat.getReference(transfer));
-            labels.put(id, List.of(label, tag.fileHash() + label));
+            labels.put(id, List.of(label, tag.fileHash() + label, id + label));
           }
         });
     return labels;

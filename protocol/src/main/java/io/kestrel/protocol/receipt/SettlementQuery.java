@@ -28,7 +28,12 @@ public sealed interface SettlementQuery extends Encodable {
               reader.readNonNegativeInt("payerBankId"),
               reader.readUuid(),
               reader.readNonNegativeInt("payeeBankId"));
-      default -> throw new DecodeException("query tag=" + tag + ", expected 1 to 4");
+      case NextIncomingPayment.TAG ->
+          new NextIncomingPayment(
+              reader.readNonNegativeInt("firstPayerBankId"),
+              reader.readUuid(),
+              reader.readNonNegativeInt("payeeBankId"));
+      default -> throw new DecodeException("query tag=" + tag + ", expected 1 to 5");
     };
   }
 
@@ -65,7 +70,8 @@ public sealed interface SettlementQuery extends Encodable {
   }
 
   /**
-   * The settled payment or the reservation to {@code payeeBankId} that has the payer's {@code key}.
+   * The settled payment or the reservation to {@code payeeBankId} to which the payer's {@code key}
+   * leads. For a payment with a credit copy it is that copy.
    */
   record IncomingPayment(int payerBankId, UUID key, int payeeBankId) implements SettlementQuery {
     private static final int TAG = 4;
@@ -73,6 +79,20 @@ public sealed interface SettlementQuery extends Encodable {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(TAG).writeInt(payerBankId).writeUuid(key).writeInt(payeeBankId);
+    }
+  }
+
+  /**
+   * An {@link IncomingPayment} of the bank with the lowest ID from {@code firstPayerBankId} on that
+   * has one. It is the payer's own entry, and never a credit copy.
+   */
+  record NextIncomingPayment(int firstPayerBankId, UUID key, int payeeBankId)
+      implements SettlementQuery {
+    private static final int TAG = 5;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(TAG).writeInt(firstPayerBankId).writeUuid(key).writeInt(payeeBankId);
     }
   }
 }

@@ -13,6 +13,7 @@ import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.KeyPolicy;
+import io.kestrel.protocol.transfer.PaymentContent;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKind;
 import io.kestrel.protocol.transfer.UetrLinks;
@@ -139,9 +140,7 @@ public final class IdentityTraffic {
       case 1, 2 -> lookUpPayment(client, payment);
       case 3, 4 -> {
         Transfer form = drawForm(payment, transfer.amount());
-        simulation
-            .getBanks()
-            .recordSigned(Transfer.createCancellation(form.id(), form.alternateId()));
+        simulation.getBanks().recordSigned(PaymentContent.createCancellation(form));
         checkCall(client, payment, form, client.cancelTransfer(form));
       }
       case 5 -> submitForm(client, payment, drawForm(payment, transfer.amount() + 1));

@@ -206,7 +206,11 @@ final class ApiFieldFuzzTest extends ApiScenario {
     return switch (entry.result() == ResultCode.RESERVED ? random.nextInt(2) : random.nextInt(4)) {
       case 0 -> new SettlementQuery.ReservationEnd(position);
       case 1 ->
-          new SettlementQuery.IncomingPayment(entry.bankId(), transfer.id(), random.nextInt(2));
+          random.nextBoolean()
+              ? new SettlementQuery.IncomingPayment(
+                  entry.bankId(), transfer.id(), random.nextInt(2))
+              : new SettlementQuery.NextIncomingPayment(
+                  entry.bankId(), transfer.id(), random.nextInt(2));
       case 2 -> new SettlementQuery.GroupEntry(entry.bankId(), transfer.id(), Hash.ZERO, 0);
       default -> new SettlementQuery.LastReturn(position);
     };

@@ -10,6 +10,7 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.BankIdentity;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentKeys;
+import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
 import io.kestrel.client.internal.legacy.ResendIndex;
 import io.kestrel.protocol.api.ErrorCode;
@@ -32,7 +33,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class BankMigrationTest extends PaymentScenario {
   private static final UUID LETTER_UUID = UUID.fromString("a0000000-0000-4000-8000-00000000000b");
@@ -122,9 +122,6 @@ final class BankMigrationTest extends PaymentScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The claim's key counts as sent, although its entry is known and moved no money.",
-      withExceptions = AssertionError.class)
   void claimThatThisClientSentDoesNotPreventARefusal() throws IOException {
     recordClaim(TX_ID, "alias/" + LETTER_UUID);
     migrateBank();
@@ -176,16 +173,23 @@ final class BankMigrationTest extends PaymentScenario {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The replicas certify an absence for a payment that has a credit copy.",
-      withExceptions = AssertionError.class)
   void findsACreditFromBeforeThePayeesMigration() {
     migrateBank();
     assertSaved(submitTransfer(createPayment(UETR, null)), OK);
     BankClient payee = simulation.getBanks().getClient(1);
     await(payee.migrateBank(KeyPolicy.UETR_AND_TX_ID));
 
-    assertThat(await(payee.findIncomingPayment(0, UETR)).value()).isPresent();
+    TransferReceipt credit = await(payee.findIncomingPayment(0, UETR)).value().orElseThrow();
+    assertThat(credit.getEntry().isCreditCopy()).isTrue();
+    assertThat(
+            await(payee.findNextIncomingPayment(0, UETR))
+                .value()
+                .orElseThrow()
+                .getEntry()
+                .hasCreditCopy())
+        .isTrue();
+    assertThat(await(payee.findNextIncomingPayment(1, UETR)).value()).isEmpty();
+    assertThat(await(bank.findIncomingPayment(0, UETR)).value()).isEmpty();
   }
 
   @Test

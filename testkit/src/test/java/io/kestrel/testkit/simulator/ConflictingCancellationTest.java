@@ -4,10 +4,8 @@ import static io.kestrel.protocol.entry.ResultCode.OK;
 
 import io.kestrel.client.Outcome;
 import io.kestrel.protocol.genesis.Rules;
-import io.kestrel.protocol.transfer.Transfer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A bank cancels an unpaid payment that has its own UETR, and the TxId of a settled one. */
 final class ConflictingCancellationTest extends PaymentScenario {
@@ -20,16 +18,29 @@ final class ConflictingCancellationTest extends PaymentScenario {
   @BeforeEach
   void cancelPaymentWithReusedTxId() {
     assertSaved(submitTransfer(createPayment(TX_ID, null)), OK);
-    simulation.getBanks().recordSigned(Transfer.createCancellation(UETR, TX_ID));
-    assertConflict(await(bank.cancelTransfer(createPayment(UETR, 11, "").withAlternateId(TX_ID))));
+    assertConflict(cancelPayment(createPayment(UETR, 11, "").withAlternateId(TX_ID)));
     outcome = findOutcome(UETR);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A cancellation stores no content that a look-up could compare.",
-      withExceptions = AssertionError.class)
   void lookupOfTheUetrReportsTheConflict() {
     assertConflict(outcome);
+  }
+
+  @Test
+  void cancellationByTheSameKeysReportsTheConflict() {
+    assertConflict(cancelKeys(UETR, TX_ID));
+  }
+
+  @Test
+  void cancelledUetrExcludesNoTrueResend() {
+    assertSaved(submitTransfer(createPayment(OTHER_UETR, TX_ID)), OK);
+    assertSaved(findOutcome(OTHER_UETR), OK);
+  }
+
+  @Test
+  void cancellationWithThePaymentsContentLinksItsUetr() {
+    assertSaved(cancelPayment(createPayment(OTHER_UETR, TX_ID)), OK);
+    assertSaved(findOutcome(OTHER_UETR), OK);
   }
 }

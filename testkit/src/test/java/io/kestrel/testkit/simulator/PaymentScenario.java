@@ -13,6 +13,7 @@ import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.Rules;
+import io.kestrel.protocol.transfer.PaymentContent;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
 import java.util.List;
@@ -65,6 +66,11 @@ abstract class PaymentScenario {
   final Outcome cancelKeys(UUID id, @Nullable UUID alternateId) {
     simulation.getBanks().recordSigned(Transfer.createCancellation(id, alternateId));
     return await(bank.cancelTransfer(new PaymentKeys(id, alternateId)));
+  }
+
+  final Outcome cancelPayment(Transfer payment) {
+    simulation.getBanks().recordSigned(PaymentContent.createCancellation(payment));
+    return await(bank.cancelTransfer(payment));
   }
 
   final @Nullable Outcome findOutcome(UUID key) {

@@ -3,37 +3,27 @@ package io.kestrel.client.internal.lookup;
 import io.kestrel.client.internal.legacy.LegacyReferences;
 import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.Group;
+import io.kestrel.protocol.transfer.PaymentContent;
 import io.kestrel.protocol.transfer.Transfer;
-import java.util.Arrays;
+import io.kestrel.protocol.transfer.TransferKind;
 
 /** Decides whether two transfers that share a key order the same thing (docs/outcomes.md). */
 public final class PaymentComparison {
   private PaymentComparison() {}
 
   /**
-   * Compares everything but the keys and the file hash. Details or a derived reference that only
-   * one side has make no difference. The relation is not transitive.
+   * Compares everything but the keys and the file that ordered a transfer. Details or a derived
+   * reference that only one side has make no difference. The relation is not transitive.
    *
+   * @param left a transfer that passes {@link PaymentContent#hasContent}
    * @param mayBeLegacy whether {@code right} is an entry that a release before 0.4.0 may have made
    */
   public static boolean hasEqualContent(Transfer left, Transfer right, boolean mayBeLegacy) {
-    return left.payerAccount() == right.payerAccount()
-        && left.payeeAccount() == right.payeeAccount()
-        && left.amount() == right.amount()
-        && left.currency().equals(right.currency())
-        && (left.detailsHash() == null
-            || right.detailsHash() == null
-            || left.detailsHash().equals(right.detailsHash()))
-        && (Arrays.equals(left.reference(), right.reference())
-            || statesNoReference(left)
-            || statesNoReference(right)
+    return PaymentContent.hasEqualTerms(left, right)
+        && (PaymentContent.hasEqualReference(left, right)
             || (mayBeLegacy && hasDerivedReference(right, left)))
-        && areActionsEqual(left.action(), right.action());
-  }
-
-  /** A pacs.008 message has no element for a reference. */
-  private static boolean statesNoReference(Transfer transfer) {
-    return transfer.reference().length == 0 && transfer.fileHash() != null;
+        && (left.getKind() == TransferKind.CANCELLATION
+            || areActionsEqual(left.action(), right.action()));
   }
 
   private static boolean hasDerivedReference(Transfer transfer, Transfer other) {

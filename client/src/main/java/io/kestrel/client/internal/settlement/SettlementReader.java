@@ -56,8 +56,7 @@ public record SettlementReader(ConnectionCore core, CallContext callContext, Che
             });
   }
 
-  public CompletableFuture<Optional<TransferReceipt>> findIncomingPayment(
-      SettlementQuery.IncomingPayment query) {
+  public CompletableFuture<Optional<TransferReceipt>> findIncomingPayment(SettlementQuery query) {
     return findPosition(query)
         .thenCompose(
             position ->

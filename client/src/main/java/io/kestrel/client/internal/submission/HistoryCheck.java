@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -285,6 +286,11 @@ public final class HistoryCheck {
     boolean isTargetPaid = target != null && PaymentResolver.hasTakenEffect(target);
     String refusal = isRecorded || isTargetPaid ? null : submission.findResendRefusal();
     if (refusal != null) {
+      // A claim is recorded for good, so an earlier request can only record the claim's target.
+      submission.setRecordableIds(
+          Stream.concat(submission.getIds().stream(), Stream.ofNullable(targetId))
+              .filter(key -> !entries.containsKey(key))
+              .toList());
       submission.finish(new Outcome.Refused(ErrorCode.ID_AMBIGUOUS, refusal));
     }
   }

@@ -105,7 +105,7 @@ public final class SentIdRecorder {
 
   private long readOpenExpiryMillis(Submission submission) throws IOException {
     long expiryMillis = 0;
-    for (UUID id : submission.getIds()) {
+    for (UUID id : submission.getRecordableIds()) {
       expiryMillis =
           Math.max(expiryMillis, sentIds.findOpenExpiryMillis(submission.getBankId(), id));
     }

@@ -48,6 +48,7 @@ final class Submission {
   private @Nullable Failure waitFailure;
   private @Nullable FormerKeys formerKeys;
   private @Nullable UUID aliasTargetId;
+  private volatile List<UUID> recordableIds;
   private BooleanSupplier sendCondition = () -> true;
   private long refusalSequence;
   private int readGapCount;
@@ -72,6 +73,7 @@ final class Submission {
     this.transfer = reusedTxIdKey == null ? transfer : transfer.withAlternateId(null);
     this.payment = reusedTxIdKey == null ? payment : payment.withAlternateId(null);
     this.ids = new PaymentKeys(transfer.id(), this.transfer.alternateId()).toList();
+    this.recordableIds = ids;
     this.resendCheck = resendCheck;
     this.deadlineNanos = deadlineNanos;
     this.isResubmission = isResubmission;
@@ -93,6 +95,15 @@ final class Submission {
   /** Returns the ID, and the alternate ID if there is one. */
   List<UUID> getIds() {
     return ids;
+  }
+
+  /** Returns the keys under which an earlier request may still record the payment. Thread-safe. */
+  List<UUID> getRecordableIds() {
+    return recordableIds;
+  }
+
+  void setRecordableIds(List<UUID> keys) {
+    recordableIds = keys;
   }
 
   /** Returns those of {@link #getIds} whose entries have not arrived. */

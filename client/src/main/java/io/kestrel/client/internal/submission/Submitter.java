@@ -13,6 +13,7 @@ import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.KeyPolicy;
+import io.kestrel.protocol.transfer.PaymentContent;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -177,9 +178,7 @@ public final class Submitter {
       ResendCheck resendCheck,
       long deadlineNanos,
       @Nullable OpenCall call) {
-    Transfer cancellation =
-        Transfer.createCancellation(payment.id(), payment.alternateId())
-            .withDerivedId(payment.hasDerivedId());
+    Transfer cancellation = PaymentContent.createCancellation(payment);
     return addSubmission(
         new Submission(
             bank,

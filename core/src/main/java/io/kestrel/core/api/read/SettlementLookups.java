@@ -9,6 +9,7 @@ import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.ledger.Account;
+import io.kestrel.ledger.Bank;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
@@ -21,9 +22,9 @@ import io.kestrel.protocol.receipt.SettlementQuery;
 import io.kestrel.protocol.receipt.SettlementStatement;
 import io.kestrel.protocol.transfer.Group;
 import io.kestrel.protocol.transfer.TransferKey;
-import io.kestrel.protocol.transfer.TransferKind;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
@@ -65,7 +66,10 @@ public record SettlementLookups(
         case SettlementQuery.LastReturn(long position) ->
             readNamedEntry(position, this::findLastReturn);
         case SettlementQuery.GroupEntry group -> findGroup(group);
-        case SettlementQuery.IncomingPayment payment -> findIncomingPayment(payment);
+        case SettlementQuery.IncomingPayment(int payerBankId, UUID key, int payeeBankId) ->
+            createSearch(payeeBankId).findCredit(payerBankId, key, this::reply);
+        case SettlementQuery.NextIncomingPayment(int firstBankId, UUID key, int payeeBankId) ->
+            createSearch(payeeBankId).findPayment(listBankIds(firstBankId), key, this::reply);
       }
     }
 
@@ -202,30 +206,33 @@ public record SettlementLookups(
       }
     }
 
-    /** Any other use of the key counts as no entry, which reveals nothing about the payer's IDs. */
-    private void findIncomingPayment(SettlementQuery.IncomingPayment payment) {
-      if (!permissions.mayReadBank(payment.payeeBankId())) {
+    private IncomingPaymentSearch createSearch(int payeeBankId) {
+      if (!permissions.mayReadBank(payeeBankId)) {
         throw new CallException(
             ErrorCode.PERMISSION_DENIED,
-            "payeeBankId=" + payment.payeeBankId() + ", expected the caller's bank");
+            "payeeBankId=" + payeeBankId + ", expected the caller's bank");
       }
-      findPosition(
-          TransferKey.create(payment.payerBankId(), payment.key()),
-          coverage.isComplete(payment.payerBankId()),
-          position ->
-              steps.runOnWorker(
-                  call,
-                  () -> isInPrefix(position) && isPaymentTo(position, payment.payeeBankId()),
-                  isFound -> reply(isFound ? position : Entry.NO_POSITION)));
+      return new IncomingPaymentSearch(
+          call, ledger, store, steps, ledgerSize, payeeBankId, this::findPrefixPositions);
     }
 
-    private boolean isPaymentTo(long position, int bankId) {
-      return Entry.fromBytes(ProofPage.readEntry(store, position)) instanceof TransferEntry entry
-          && (entry.result() == ResultCode.RESERVED
-              || (entry.result() == ResultCode.OK
-                  && entry.transfer().getKind() == TransferKind.PAYMENT))
-          && entry.getPayeeBankId() == bankId
-          && !entry.hasCreditCopy();
+    private List<Integer> listBankIds(int firstBankId) {
+      return ledger.listBanks().stream()
+          .map(Bank::bankId)
+          .filter(bankId -> bankId >= firstBankId)
+          .sorted()
+          .toList();
+    }
+
+    private void findPrefixPositions(List<TransferKey> keys, Consumer<long[]> onFound) {
+      findPositions(
+          keys,
+          keys.stream().map(key -> coverage.isComplete(key.bankId())).toList(),
+          positions ->
+              onFound.accept(
+                  LongStream.of(positions)
+                      .map(position -> isInPrefix(position) ? position : Entry.NO_POSITION)
+                      .toArray()));
     }
 
     private boolean ownsAccount(long accountId) {
@@ -243,14 +250,22 @@ public record SettlementLookups(
      * @param isAbsenceCertain whether the index covers every entry that can record {@code key}
      */
     private void findPosition(TransferKey key, boolean isAbsenceCertain, LongConsumer onFound) {
+      findPositions(
+          List.of(key), List.of(isAbsenceCertain), positions -> onFound.accept(positions[0]));
+    }
+
+    private void findPositions(
+        List<TransferKey> keys, List<Boolean> absenceCertainties, Consumer<long[]> onFound) {
       requireIndexed(coverage.isOwnClusterComplete());
-      List<TransferKey> keys = List.of(key);
       Consumer<long[]> finish =
           positions -> {
-            requireIndexed(
-                TransferIdIndex.hasPosition(positions[0])
-                    || (isAbsenceCertain && TransferIdIndex.isAbsent(positions[0])));
-            onFound.accept(positions[0]);
+            for (int keyIndex = 0; keyIndex < positions.length; keyIndex++) {
+              requireIndexed(
+                  TransferIdIndex.hasPosition(positions[keyIndex])
+                      || (absenceCertainties.get(keyIndex)
+                          && TransferIdIndex.isAbsent(positions[keyIndex])));
+            }
+            onFound.accept(positions);
           };
       steps.runOnWorker(
           call,

@@ -1,0 +1,152 @@
+package io.kestrel.paymentfiles;
+
+import static io.kestrel.paymentfiles.TotalsRow.LABEL;
+
+import io.kestrel.paymentfiles.CsvHeader.Column;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Finds the valid payments of one CSV file that may be rows of totals whose accounts were filled
+ * in. A label can be any text, so it compares a row's amount and cells with those of the rows
+ * above. The more the cells differ, the more the amount may differ from their sum.
+ */
+final class TotalsDetector {
+
+  enum Verdict {
+    PAYMENT,
+    TOTAL_IF_LAST,
+    TOTAL
+  }
+
+  /** Also finds a label with other words, such as "Total EUR", which a payee's name can be too. */
+  private static final Pattern POSSIBLE_LABEL =
+      Pattern.compile("(?i)(?<!\\p{L})" + TotalsRow.LABEL_WORD + "(?!\\p{L})");
+
+  /** A sum of fewer common divisors, as 10 + 20, is a likely amount of the next payment too. */
+  private static final int MIN_DIVISOR_COUNT = 4;
+
+  /** A total seldom has an ID in the form of the others. */
+  private static final int MIN_DIVISOR_COUNT_WITH_ID = 100;
+
+  private static final BigDecimal IRREGULAR_ROW_TOLERANCE = new BigDecimal("0.10");
+  private static final BigDecimal REGULAR_ROW_TOLERANCE = new BigDecimal("0.02");
+
+  /** The most decimals of a currency. */
+  private static final int SCALE = 4;
+
+  /** {@code divisor} is the greatest common divisor of the amounts, at {@link #SCALE}. */
+  private record Sum(int rowCount, BigDecimal total, BigInteger divisor) {
+    static final Sum EMPTY = new Sum(0, BigDecimal.ZERO, BigInteger.ZERO);
+
+    Sum addAmount(BigDecimal amount) {
+      return new Sum(
+          rowCount + 1,
+          total.add(amount),
+          divisor.gcd(amount.movePointRight(SCALE).toBigInteger()));
+    }
+
+    boolean hasDivisorCount(int minCount) {
+      return total
+              .movePointRight(SCALE)
+              .compareTo(new BigDecimal(divisor.multiply(BigInteger.valueOf(minCount))))
+          >= 0;
+    }
+  }
+
+  /**
+   * @param hasLabel whether a cell is a known label, or the ID is the first without a digit
+   * @param isIrregular whether a text contains a label, or the row lacks a detail that the others
+   *     have
+   */
+  private record Features(boolean hasLabel, boolean isIrregular) {}
+
+  private final CsvHeader header;
+  private final Map<String, Sum> sumsByCurrency = new HashMap<>();
+  private Sum overallSum = Sum.EMPTY;
+  private final BitSet alwaysFilledColumns = new BitSet();
+  private boolean hasIdWithoutDigit;
+  private boolean hasDetails;
+
+  TotalsDetector(CsvHeader header) {
+    this.header = header;
+    alwaysFilledColumns.set(0, header.names().size());
+  }
+
+  /** Classifies the next payment, and adds it to the rows above. */
+  Verdict addPayment(List<String> cells, BigDecimal amount) {
+    String currency = header.getCell(cells, Column.CURRENCY).toUpperCase(Locale.ROOT);
+    Sum currencySum = sumsByCurrency.getOrDefault(currency, Sum.EMPTY);
+    Features features = updateFeatures(cells);
+    Verdict verdict =
+        classifyAmount(
+            amount, amount.compareTo(overallSum.total) == 0 ? overallSum : currencySum, features);
+    sumsByCurrency.put(currency, currencySum.addAmount(amount));
+    overallSum = overallSum.addAmount(amount);
+    return verdict;
+  }
+
+  private Features updateFeatures(List<String> cells) {
+    String id = header.getCell(cells, Column.ID);
+    boolean lacksDigit = !id.isEmpty() && id.chars().noneMatch(Character::isDigit);
+    BitSet filledColumns = new BitSet();
+    IntStream.range(0, cells.size())
+        .filter(index -> isDetailColumn(index) && !CsvHeader.stripSpace(cells.get(index)).isEmpty())
+        .forEach(filledColumns::set);
+    List<String> texts =
+        filledColumns.stream().mapToObj(index -> CsvHeader.stripSpace(cells.get(index))).toList();
+    int filledCount = alwaysFilledColumns.cardinality();
+    alwaysFilledColumns.and(filledColumns);
+    boolean lacksDetail =
+        alwaysFilledColumns.cardinality() < filledCount || (texts.isEmpty() && hasDetails);
+    Features features =
+        new Features(
+            (lacksDigit && !hasIdWithoutDigit)
+                || texts.stream().anyMatch(text -> LABEL.matcher(text).matches()),
+            (lacksDetail && id.isEmpty())
+                || Stream.concat(texts.stream(), Stream.of(id))
+                    .anyMatch(text -> POSSIBLE_LABEL.matcher(text).find()));
+    hasIdWithoutDigit |= lacksDigit;
+    hasDetails |= !texts.isEmpty() || lacksDigit;
+    return features;
+  }
+
+  private boolean isDetailColumn(int index) {
+    Column column = header.findColumn(index);
+    return column == null || column == Column.LEDGER_REFERENCE;
+  }
+
+  private Verdict classifyAmount(BigDecimal amount, Sum sum, Features features) {
+    boolean isEqual = amount.compareTo(sum.total) == 0;
+    if (features.hasLabel
+        && (isEqual || (sum.rowCount > 1 && amount.add(amount).compareTo(sum.total) > 0))) {
+      return Verdict.TOTAL;
+    }
+    // Without text, no row can have a label.
+    if (sum.rowCount < 2 || !(hasDetails || features.isIrregular)) {
+      return Verdict.PAYMENT;
+    }
+    boolean hasId = header.hasColumn(Column.ID) && !hasIdWithoutDigit;
+    if (isEqual) {
+      return features.isIrregular
+              || sum.hasDivisorCount(hasId ? MIN_DIVISOR_COUNT_WITH_ID : MIN_DIVISOR_COUNT)
+          ? Verdict.TOTAL
+          : Verdict.PAYMENT;
+    }
+    BigDecimal tolerance =
+        features.isIrregular
+            ? IRREGULAR_ROW_TOLERANCE
+            : hasId || sum.rowCount == 2 ? BigDecimal.ZERO : REGULAR_ROW_TOLERANCE;
+    return amount.subtract(sum.total).abs().compareTo(sum.total.multiply(tolerance)) <= 0
+        ? Verdict.TOTAL_IF_LAST
+        : Verdict.PAYMENT;
+  }
+}
