@@ -428,6 +428,41 @@ class Iso20022Test {
   }
 
   @Test
+  void rewordedFollowUpsActOnNoOtherBanksPaymentAfterTheBicMoves() throws IOException {
+    network.executeCommand(List.of(createEntry(4, "SSSSDEF0", 400L)));
+    UUID uetr = UUID.randomUUID();
+    String payment =
+        addTransactionId(createMessage("pacs008", uetr), "REWORDED").replace("AAAA", "SSSS");
+    String otherPayment = payment.replaceAll("<UETR>.*", "").replace("SSSS", "AAAA");
+    assertFile(4, payment, 0, "ACSP", "--reserve-for=1h");
+    assertFile(1, otherPayment, 0, "ACSP", "--reserve-for=1h");
+    String acceptance =
+        createMessage("pacs002", uetr)
+            .replaceAll("<OrgnlTxId>.*", "<OrgnlTxId>REWORDED</OrgnlTxId>")
+            .replace("AAAA", "SSSS");
+    List<String> position = listValues(assertFile(2, acceptance, 0, "ACSC"), "ClrSysRef");
+
+    network.executeCommand(
+        List.of(
+            createEntry(4, "TTTTDEF0", 400L),
+            createEntry(1, "AAAADEF0 USABA:011104238 SSSSDEF0", 100L, 101L)));
+
+    assertFile(2, acceptance.replace("<MsgId>", "<MsgId>NEW-"), 1, "PDNG RC01");
+    assertFile(1, otherPayment, 0, "ACSP", "--reserve-for=1h");
+    for (String message : List.of(payment, payment.replaceAll("<UETR>.*", ""))) {
+      assertThat(listValues(assertFile(2, message, 0, "ACSC", "--match"), "ClrSysRef"))
+          .isEqualTo(position);
+    }
+    String returnPosition =
+        listValues(
+                assertFile(2, createMessage("pacs004", uetr).replace("AAAA", "SSSS"), 0, "ACSC"),
+                "ClrSysRef")
+            .getFirst();
+    assertThat(payee.sendGet("/v1/entries/" + returnPosition).text())
+        .contains("\"payee_account\":400");
+  }
+
+  @Test
   void answerToAConflictEndsNoOtherReservation() throws IOException {
     UUID id = UUID.randomUUID();
     String conflict = addTransactionId(createMessage("pacs008", id), "REUSED");
@@ -516,7 +551,7 @@ class Iso20022Test {
     assertPost(payee, "", createMessage("pacs002", id).replace("ACCP", "RJCT"), 409, "ACSC");
     String order =
         createMessage("pacs004", id)
-            .replaceAll("<OrgnlIntrBkSttlmAmt.*", "")
+            .replaceAll("<OrgnlUETR>.*", "<OrgnlClrSysRef>" + position + "</OrgnlClrSysRef>")
             .replace("6.00", "0.01")
             .replace(
                 "<RtrdIntrBkSttlmAmt",

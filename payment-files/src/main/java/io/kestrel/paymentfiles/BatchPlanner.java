@@ -95,6 +95,11 @@ final class BatchPlanner {
     if (holdReason != null) {
       return planMatches(history.certainAssignment(), row -> RowPlan.createHold(row, holdReason));
     }
+    // A truncated file must not take the name from the complete one. A file that has begun goes on.
+    String truncationError = batch.getTruncationError();
+    if (truncationError != null && start == null && assignment.getMatchedCount() == 0) {
+      throw InstructionSpool.createInvalidInput("the file", truncationError);
+    }
     assignment.assignFreeIds();
     if (start != null) {
       return planOwnFile(null, entries.containsKey(endKey));

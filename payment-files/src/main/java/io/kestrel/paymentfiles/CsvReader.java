@@ -113,6 +113,10 @@ final class CsvReader {
           lastRow.getRecordNumber() < parser.getRecordNumber() || characters.isLastCellTerminated();
       spool.runCheck(
           lastLine, () -> validator.validateLastRow(cells, isTerminated, hasControlTotal));
+      String error = isTerminated ? null : validator.findTruncatedDetail(cells);
+      if (batch != null && error != null) {
+        batch.setTruncationError(InstructionSpool.formatError(lastLine, error));
+      }
     }
     return output -> new CsvResultWriter(output, header.format().getDelimiterString());
   }

@@ -143,21 +143,31 @@ final class CsvRowValidator {
           "the last row has %d cells, expected the header's %d, so the file may be truncated; get the complete file, or add the empty cells"
               .formatted(cells.size(), header.names().size()));
     }
-    // A truncated detail would bind the name of a --batch to other rows than the complete file has.
-    boolean isBatchDetail =
-        column == null && !header.hasColumn(Column.ID) && cells.size() == header.names().size();
-    if ((isTruncatable || isBatchDetail)
-        && !isTerminated
-        && !(column == Column.AMOUNT && hasControlTotal)) {
+    if (isTruncatable && !isTerminated && !(column == Column.AMOUNT && hasControlTotal)) {
       throw new IllegalArgumentException(
-          "the file ends in %.70s=\"%.70s\" without a line end, so that value may be truncated; if it is complete, %sadd a line end"
-              .formatted(
-                  column == null ? header.names().get(cells.size() - 1) : column.getName(),
-                  cells.getLast(),
-                  column == Column.AMOUNT
-                      ? "pass the sum of all amounts as --control-total, or "
-                      : ""));
+          describeTruncation(
+              requireNonNull(column).getName(),
+              cells.getLast(),
+              column == Column.AMOUNT
+                  ? "pass the sum of all amounts as --control-total, or "
+                  : ""));
     }
+  }
+
+  /**
+   * Returns the error for a file that has no line end after {@code cells} if they end in a detail,
+   * or null.
+   */
+  @Nullable String findTruncatedDetail(List<String> cells) {
+    int index = cells.size() - 1;
+    return index < header.names().size() && header.findColumn(index) == null
+        ? describeTruncation(header.names().get(index), cells.getLast(), "")
+        : null;
+  }
+
+  private static String describeTruncation(String name, String value, String otherStep) {
+    return "the file ends in %.70s=\"%.70s\" without a line end, so that value may be truncated; if it is complete, %sadd a line end"
+        .formatted(name, value, otherStep);
   }
 
   /** Counts the payments that the record would be if its multi-line cells were not quoted. */

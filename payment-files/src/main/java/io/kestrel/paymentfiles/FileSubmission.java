@@ -16,7 +16,6 @@ import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
-import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -137,14 +136,9 @@ final class FileSubmission {
     String keyError = spool.findKeyError(status.keyPolicy());
     String error = keyError == null ? findDeferredError(bank, spool, status.keyPolicy()) : keyError;
     if (error != null) {
-      throw createInvalidInput(sourceName, error);
+      throw InstructionSpool.createInvalidInput(sourceName, error);
     }
     return status;
-  }
-
-  static InputException createInvalidInput(String sourceName, String error) {
-    return new InputException(
-        "%s is invalid, and nothing was sent:\n  %s".formatted(sourceName, error));
   }
 
   /** A row with a recorded key moves no money, so its deferred error does not apply. */

@@ -1,6 +1,8 @@
 package io.kestrel.paymentfiles;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
@@ -24,8 +26,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Records for which payer's bank a pacs.004 or a pacs.002 was first executed, so that no change of
  * the directory leads its resend to another bank's payment. A binding is a cancellation of a key
- * that depends only on the message, with that bank in its reference. Calls block, and throw as
- * those of {@link IncomingPayments} do. Thread-safe.
+ * that depends only on the message, with that bank in its reference. Its alternate ID binds the
+ * payer's agent and the original's {@code TxId}, for resends in other words. Calls block, and throw
+ * as those of {@link IncomingPayments} do. Thread-safe.
  */
 record FollowUpBindings(BankClient bank, LedgerClient ledger) {
   private static final String REFERENCE_PREFIX = "payer_bank=";
@@ -45,6 +48,14 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
             name));
   }
 
+  /**
+   * Returns the key that all follow-ups with one payer's agent and {@code transactionKey} share.
+   */
+  static UUID deriveAgentKey(FollowUp followUp, UUID transactionKey) {
+    return PaymentKeys.deriveKey(
+        "follow-up-agent", followUp.route().payer().formatAgentIds() + ";" + transactionKey);
+  }
+
   /** Returns the bank to which {@code key} is bound, or null. */
   @Nullable Integer findPayerBankId(UUID key) {
     Verified<Map<UUID, TransferReceipt>> entries =
@@ -57,8 +68,16 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
     return parseBankId(binding);
   }
 
-  /** Binds {@code key} to {@code payerBankId} unless it is bound, and returns its bank. */
-  int bindKey(UUID key, FollowUp followUp, int payerBankId) {
+  /**
+   * Binds {@code key} to the payer of {@code original} unless it is bound, and returns its bank.
+   */
+  int bindKey(UUID key, FollowUp followUp, TransferReceipt original) {
+    int payerBankId = original.getEntry().getPayerBankId();
+    Transfer payment = original.getTransfer();
+    UUID transactionKey =
+        requireNonNullElse(
+            followUp.ids().findTransactionKey(),
+            requireNonNullElse(payment.alternateId(), payment.id()));
     Transfer binding =
         new Transfer(
                 key,
@@ -67,17 +86,22 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
                 0,
                 Transfer.NO_CURRENCY,
                 (REFERENCE_PREFIX + payerBankId).getBytes(US_ASCII))
-            .withAction(Action.CANCELLATION);
+            .withAction(Action.CANCELLATION)
+            .withAlternateId(deriveAgentKey(followUp, transactionKey))
+            .withDerivedId(true);
     Outcome outcome =
         ledger
             .submitRouted(
                 binding, directory -> followUp.route().payer().mayBeBank(directory, payerBankId))
             .join();
-    return switch (outcome) {
-      case Outcome.Saved(TransferReceipt receipt) -> parseBankId(receipt);
-      case Outcome.Conflict(TransferReceipt receipt) -> parseBankId(receipt);
-      default -> throw new CommandFailure(InstructionResult.describePending(outcome));
-    };
+    if (!SubmissionWindow.isFinal(outcome)) {
+      throw new CommandFailure(InstructionResult.describePending(outcome));
+    }
+    // The outcome has the first binding of the alternate ID, which may be another transaction's.
+    return outcome instanceof Outcome.Saved(TransferReceipt receipt)
+            && receipt.getTransfer().id().equals(key)
+        ? parseBankId(receipt)
+        : requireNonNull(findPayerBankId(key));
   }
 
   private static int parseBankId(TransferReceipt binding) {

@@ -2,7 +2,6 @@ package io.kestrel.paymentfiles;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
@@ -10,9 +9,9 @@ import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
 import io.kestrel.client.internal.legacy.LegacyReferences;
-import io.kestrel.command.CommandFailure;
 import io.kestrel.command.Staleness;
 import io.kestrel.paymentfiles.iso20022.RefusalException;
+import io.kestrel.paymentfiles.iso20022.Route;
 import io.kestrel.paymentfiles.iso20022.TransactionStatus;
 import io.kestrel.paymentfiles.iso20022.TransactionStatus.State;
 import io.kestrel.protocol.entry.Entry;
@@ -149,19 +148,37 @@ final class FollowUpProcessor {
 
   /** Compares a transaction of the payer's message with the payment that this bank has received. */
   TransactionStatus matchCredit(Instruction row) {
+    Identifiers.Transaction ids = (Identifiers.Transaction) row.identifiers();
+    Route route = requireNonNull(row.route());
+    TransactionStatus status =
+        compareCredit(row, () -> incoming.getPayment(ids, Entry.NO_POSITION, route));
+    if (status.receipt() != null) {
+      return status;
+    }
+    // The details show which bank paid this message, also if its agents have moved since.
+    return incoming.listEarlierPayments(ids, Entry.NO_POSITION).stream()
+        .map(
+            payment ->
+                compareCredit(
+                    row,
+                    () ->
+                        incoming.getPaymentOfBank(
+                            ids, Entry.NO_POSITION, route, payment.getBankId())))
+        .filter(candidate -> candidate.receipt() != null)
+        .findFirst()
+        .orElse(status);
+  }
+
+  private TransactionStatus compareCredit(
+      Instruction row, Supplier<TransferReceipt> paymentReader) {
     TransferReceipt payment;
     try {
-      payment =
-          incoming.getPayment(
-              (Identifiers.Transaction) row.identifiers(),
-              Entry.NO_POSITION,
-              requireNonNull(row.route()));
+      payment = paymentReader.get();
     } catch (RefusalException refusal) {
-      if (refusal.getReasonCode().equals("NOOR")) {
-        return TransactionStatus.createUnrecorded(
-            State.NOT_RECORDED, "NOOR", "not_recorded: " + refusal.getMessage());
-      }
-      throw refusal;
+      return refusal.getReasonCode().equals("NOOR")
+          ? TransactionStatus.createUnrecorded(
+              State.NOT_RECORDED, "NOOR", "not_recorded: " + refusal.getMessage())
+          : refusal.toStatus();
     }
     Transfer recorded = incoming.readPayersEntry(payment).getTransfer();
     if (recorded.amount() != row.transfer().amount()
@@ -335,84 +352,9 @@ final class FollowUpProcessor {
   /** Returns the original that the transaction had when it was first executed. */
   private TransferReceipt bindOriginal(
       FollowUp followUp, String name, Function<TransferReceipt, UUID> deriveId) {
-    UUID key = FollowUpBindings.deriveKey(followUp, name);
-    TransferReceipt payment;
-    try {
-      payment =
-          requireOriginal(
-              followUp,
-              incoming.getPayment(followUp.ids(), followUp.position(), followUp.route()),
-              deriveId);
-    } catch (RefusalException refusal) {
-      Integer boundBankId = bindings.findPayerBankId(key);
-      if (boundBankId == null) {
-        boundBankId = findUnboundPayerBankId(followUp, null, deriveId);
-      }
-      if (boundBankId == null) {
-        throw refusal;
-      }
-      return requireOriginal(followUp, incoming.getPaymentOfBank(followUp, boundBankId), deriveId);
-    }
-    if (isNamedByTxIdAlone(followUp) && !isRecorded(key) && !isRecorded(deriveId.apply(payment))) {
-      var _ = findUnboundPayerBankId(followUp, payment, deriveId);
-    }
-    int payerBankId = payment.getEntry().getPayerBankId();
-    int boundBankId;
-    try {
-      boundBankId = bindings.bindKey(key, followUp, payerBankId);
-    } catch (CommandFailure failure) {
-      // The resend of an executed transaction moves no money, so it needs no write.
-      if (!isRecorded(deriveId.apply(payment))) {
-        throw failure;
-      }
-      boundBankId = requireNonNullElse(bindings.findPayerBankId(key), payerBankId);
-    }
-    return boundBankId == payerBankId
-        ? payment
-        : requireOriginal(followUp, incoming.getPaymentOfBank(followUp, boundBankId), deriveId);
-  }
-
-  private static boolean isNamedByTxIdAlone(FollowUp followUp) {
-    return followUp.ids().findUetr() == null && followUp.position() == Entry.NO_POSITION;
-  }
-
-  /**
-   * Release 0.4.0 recorded no bindings. Returns the bank for whose payment it may have executed the
-   * transaction under an earlier directory, or null.
-   *
-   * @param current the original by the current directory, or null if that gives none
-   * @throws RefusalException if that payment has only the TxId in common with the transaction
-   */
-  private @Nullable Integer findUnboundPayerBankId(
-      FollowUp followUp,
-      @Nullable TransferReceipt current,
-      Function<TransferReceipt, UUID> deriveId) {
-    for (TransferReceipt other : incoming.listCandidates(followUp)) {
-      int bankId = other.getEntry().getPayerBankId();
-      if ((current == null || bankId != current.getEntry().getPayerBankId())
-          && incoming.router().hasChangedSince(other.getPosition())
-          && isRecorded(deriveId.apply(other))) {
-        if (!isNamedByTxIdAlone(followUp)) {
-          return bankId;
-        }
-        throw new RefusalException(
-            State.UNRESOLVED,
-            "RC01",
-            "an equal transaction was executed for the payment of bank %d at position=%d, and the directory has changed; add the position of the original%s"
-                .formatted(
-                    bankId,
-                    other.getPosition(),
-                    current == null
-                        ? ""
-                        : ", which is %d by the current directory"
-                            .formatted(current.getPosition())));
-      }
-    }
-    return null;
-  }
-
-  private boolean isRecorded(UUID id) {
-    return incoming.ledger().findEntries(List.of(id)).containsKey(id);
+    return new OriginalResolver(
+            incoming, bindings, followUp, FollowUpBindings.deriveKey(followUp, name), deriveId)
+        .bindOriginal();
   }
 
   private static UUID deriveAnswerId(
@@ -421,29 +363,6 @@ final class FollowUpProcessor {
         answer.code().equals(FollowUp.REJECTION_CODE) ? "rejection" : "commit",
         reservation,
         messageId);
-  }
-
-  private TransferReceipt requireOriginal(
-      FollowUp followUp, TransferReceipt payment, Function<TransferReceipt, UUID> deriveId) {
-    UUID uetr = followUp.ids().findUetr();
-    // A transaction that reused the TxId was a conflict, and its UETR leads to no payment.
-    if (uetr != null
-        && followUp.position() == Entry.NO_POSITION
-        && !incoming.hasKey(payment, uetr)
-        && !isRecorded(deriveId.apply(payment))) {
-      throw new RefusalException(
-          State.UNRESOLVED,
-          "NOOR",
-          "the OrgnlTxId names the payment at position=%d, which was not recorded with OrgnlUETR=%s; if a match of the payer's message gives that position, add it as the clearing system reference"
-              .formatted(payment.getPosition(), uetr));
-    }
-    String mismatch = followUp.findAmountMismatch(payment);
-    // After a partial commit, the original's amount is the reserved or the settled one.
-    if (mismatch != null
-        && followUp.findAmountMismatch(incoming.readLatestEntry(payment)) != null) {
-      throw new RefusalException("AM09", mismatch);
-    }
-    return payment;
   }
 
   /** Uses the original's recorded ID, which is the same however a resend names the original. */

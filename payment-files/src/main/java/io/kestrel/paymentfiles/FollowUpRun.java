@@ -19,6 +19,7 @@ import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import java.io.IOException;
 import java.io.Writer;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -153,12 +154,13 @@ final class FollowUpRun {
   /** Finds the originals concurrently, and then runs the steps of each in the message's order. */
   private List<TransactionStatus> runTasks(List<Task> tasks) {
     router.discardDirectory();
-    List<Step> steps =
+    List<Step> preparedSteps =
         tasks.stream()
             .gather(
                 Gatherers.mapConcurrent(
                     PAGE_TRANSACTION_COUNT, task -> runAction(task.action(), Step::createFinished)))
             .toList();
+    List<Step> steps = blockStepsAfterPending(preparedSteps);
     Map<Integer, TransactionStatus> statusesByIndex = new TreeMap<>();
     IntStream.range(0, steps.size())
         .boxed()
@@ -169,6 +171,21 @@ final class FollowUpRun {
             Gatherers.mapConcurrent(PAGE_TRANSACTION_COUNT, indexes -> runSteps(steps, indexes)))
         .forEachOrdered(statusesByIndex::putAll);
     return List.copyOf(statusesByIndex.values());
+  }
+
+  /** A transaction whose preparation is pending may have the original of any later one. */
+  static List<Step> blockStepsAfterPending(List<Step> steps) {
+    List<Step> result = new ArrayList<>();
+    boolean isBlocked = false;
+    for (Step step : steps) {
+      if (step.originalPosition() == Entry.NO_POSITION) {
+        isBlocked |= step.action().get().state() == State.PENDING;
+        result.add(step);
+      } else {
+        result.add(isBlocked ? Step.createFinished(createPending(BLOCKED_NOTE)) : step);
+      }
+    }
+    return result;
   }
 
   /** A step after a pending one is not run, since it could overtake that. */

@@ -47,10 +47,18 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
   }
 
   /** Like {@link #getPayment}, for a payer that is known without the directory. */
-  TransferReceipt getPaymentOfBank(FollowUp followUp, int payerBankId) {
-    return requireStatedAccounts(
-        resolveIdentifiers(followUp.ids(), followUp.position(), () -> payerBankId),
-        followUp.route());
+  TransferReceipt getPaymentOfBank(
+      Identifiers.Transaction ids, long position, Route route, int payerBankId) {
+    return requireStatedAccounts(resolveIdentifiers(ids, position, () -> payerBankId), route);
+  }
+
+  /** Like {@link #getPayment} without a position, and null instead of a refusal. */
+  @Nullable TransferReceipt findPayment(Identifiers.Transaction ids, Route route) {
+    try {
+      return getPayment(ids, Entry.NO_POSITION, route);
+    } catch (RefusalException _) {
+      return null;
+    }
   }
 
   private static TransferReceipt requireStatedAccounts(TransferReceipt payment, Route route) {
@@ -120,16 +128,21 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
         && LegacyReferences.mayBeDerived(txIdPayment.getTransfer());
   }
 
-  /** Finds the payments of all banks that {@code followUp} can name, whatever its agents are. */
-  List<TransferReceipt> listCandidates(FollowUp followUp) {
+  /**
+   * Finds the payments of all banks that precede the directory's last change, and that have {@code
+   * position} or else the first key of {@code ids}. The agents of those may have moved.
+   */
+  List<TransferReceipt> listEarlierPayments(Identifiers.Transaction ids, long position) {
     TransferReceipt positioned =
-        followUp.position() == Entry.NO_POSITION
-            ? null
-            : findByPosition(followUp.ids(), followUp.position());
-    if (positioned != null || followUp.ids().listKeys().isEmpty()) {
-      return Stream.ofNullable(positioned).toList();
-    }
-    UUID key = followUp.ids().listKeys().getFirst();
+        position == Entry.NO_POSITION ? null : findByPosition(ids, position);
+    return (positioned != null || ids.listKeys().isEmpty()
+            ? Stream.ofNullable(positioned)
+            : streamPayments(ids.listKeys().getFirst()))
+        .filter(payment -> router.hasChangedSince(payment.getPosition()))
+        .toList();
+  }
+
+  private Stream<TransferReceipt> streamPayments(UUID key) {
     return Stream.iterate(
             findNextPayment(0, key),
             Optional::isPresent,
@@ -139,8 +152,7 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
                   ? Optional.empty()
                   : findNextPayment(bankId + 1, key);
             })
-        .map(Optional::orElseThrow)
-        .toList();
+        .map(Optional::orElseThrow);
   }
 
   /**

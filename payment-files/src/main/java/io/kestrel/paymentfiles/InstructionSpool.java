@@ -224,7 +224,12 @@ public final class InstructionSpool implements Closeable {
     errors.add(formatError(line, message));
   }
 
-  private static String formatError(int line, @Nullable String message) {
+  static InputException createInvalidInput(String sourceName, String error) {
+    return new InputException(
+        "%s is invalid, and nothing was sent:\n  %s".formatted(sourceName, error));
+  }
+
+  static String formatError(int line, @Nullable String message) {
     return "line %d: %s"
         .formatted(line, String.valueOf(message).replaceAll("[\\p{C}\\p{Zl}\\p{Zp}]", "?"));
   }

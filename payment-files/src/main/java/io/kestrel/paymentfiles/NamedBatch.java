@@ -6,6 +6,7 @@ import io.kestrel.client.PaymentKeys;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.Locale;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the IDs of a CSV file that has {@code --batch} instead of an id column. */
 public final class NamedBatch {
@@ -20,6 +21,7 @@ public final class NamedBatch {
   private long rowsHash;
   private boolean hasDetails;
   private boolean hasTrailingZeros;
+  private @Nullable String truncationError;
 
   NamedBatch(String name) {
     this.name = name.strip().toUpperCase(Locale.ROOT);
@@ -72,6 +74,15 @@ public final class NamedBatch {
   /** Returns false for a file that a spreadsheet may have saved, which drops those zeros. */
   boolean hasTrailingZeros() {
     return hasTrailingZeros;
+  }
+
+  /** Returns why the file may be truncated inside its last detail, or null. */
+  @Nullable String getTruncationError() {
+    return truncationError;
+  }
+
+  void setTruncationError(String error) {
+    truncationError = error;
   }
 
   public boolean hasDetails() {

@@ -109,10 +109,14 @@ public final class PaymentFile implements Closeable {
 
   /** Prints the number of transfers and each currency's sum. */
   public void printTotals(OutputOptions output) {
+    // Only the ledger can show that these errors do not apply.
     List<InstructionSpool.DeferredError> errors = spool.listDeferredErrors();
-    if (!errors.isEmpty() && !options.isMatch) {
-      throw FileSubmission.createInvalidInput(
-          String.valueOf(options.file), errors.getFirst().formatText());
+    String error =
+        batch != null
+            ? batch.getTruncationError()
+            : errors.isEmpty() ? null : errors.getFirst().formatText();
+    if (error != null && !options.isMatch) {
+      throw InstructionSpool.createInvalidInput(String.valueOf(options.file), error);
     }
     Map<String, String> totals = new TreeMap<>();
     spool.getTotals().forEach((currency, sum) -> totals.put(currency, sum.toPlainString()));

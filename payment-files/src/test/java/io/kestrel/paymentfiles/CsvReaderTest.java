@@ -328,15 +328,6 @@ class CsvReaderTest {
   }
 
   @Test
-  void rejectsABatchThatIsTruncatedInsideItsLastDetail() {
-    assertError(
-        "from,to,amount,currency,name\n1,3,10.00,EUR,Anna\n1,3,20.00,EUR,Bob Sch",
-        "payroll",
-        "line 3",
-        "may be truncated");
-  }
-
-  @Test
   void acceptsAPayeeNamedLikeALabelAndATotalAfterEachCurrency() throws IOException {
     String text =
         "name,from,to,amount,currency/Anna,1,3,5,EUR/Suma,1,3,6,EUR/,,,11,EUR/Total,2,4,7,USD/";

@@ -109,6 +109,21 @@ class EditedFileTest extends FileScenario {
   }
 
   @Test
+  void rejectsABatchThatIsTruncatedInsideItsLastDetail() {
+    String text = formatCsv("name", "Anna", "Bob Schmidt", "Carl");
+
+    assertThatThrownBy(
+            () ->
+                submitFile("batch.csv", text.substring(0, text.indexOf("midt")), "--batch=payroll"))
+        .isInstanceOf(InputException.class)
+        .hasMessageContainingAll("line 3", "may be truncated");
+    assertThat(submitFile("batch.csv", text, "--batch=payroll"))
+        .isEqualTo("0 settled settled settled");
+    assertThat(submitFile("batch.csv", text.strip(), "--batch=payroll"))
+        .isEqualTo("0 already_settled already_settled already_settled");
+  }
+
+  @Test
   void reportsItsOwnLatePaymentAsSettled() {
     nextClient.delaysRequests = true;
     nextClient.callListener = _ -> ledger.deliverDelayedRequest(new Random(1));

@@ -116,7 +116,7 @@ class MigratedBankTest extends FileScenario {
       Charset charset, String name, String decodedName) {
     recordSecondReleaseRow(decodedName);
     byte[] bytes =
-        ("from,to,amount,currency,name\n1,3,5,EUR,Mei\n1,3,5,EUR," + name + "\n").getBytes(charset);
+        ("from,to,amount,currency,name\n1,3,5,EUR,Mei\n1,3,5,EUR," + name).getBytes(charset);
 
     assertThat(
             SimulatedRun.submitFile(

@@ -3,8 +3,11 @@ package io.kestrel.paymentfiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Outcome;
+import io.kestrel.paymentfiles.FollowUpProcessor.Step;
 import io.kestrel.paymentfiles.iso20022.MessageKind;
 import io.kestrel.paymentfiles.iso20022.MessageType;
+import io.kestrel.paymentfiles.iso20022.TransactionStatus;
+import io.kestrel.paymentfiles.iso20022.TransactionStatus.State;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
@@ -132,5 +135,16 @@ class PendingResultTest {
         new Identifiers.Transaction("I1", "E1", "", ""),
         NO_DETAILS,
         0);
+  }
+
+  @Test
+  void runsNoFollowUpAfterOneWhoseOriginalIsUnknown() {
+    TransactionStatus settled = TransactionStatus.createUnrecorded(State.SETTLED, "", "");
+    Step step = new Step(7, () -> settled);
+    Step pending = Step.createFinished(TransactionStatus.createUnrecorded(State.PENDING, "", ""));
+
+    assertThat(FollowUpRun.blockStepsAfterPending(List.of(step, pending, step)))
+        .extracting(result -> result.action().get().state())
+        .containsExactly(State.SETTLED, State.PENDING, State.PENDING);
   }
 }

@@ -286,11 +286,11 @@ public final class HistoryCheck {
     boolean isTargetPaid = target != null && PaymentResolver.hasTakenEffect(target);
     String refusal = isRecorded || isTargetPaid ? null : submission.findResendRefusal();
     if (refusal != null) {
-      // A claim is recorded for good, so an earlier request can only record the claim's target.
-      submission.setRecordableIds(
-          Stream.concat(submission.getIds().stream(), Stream.ofNullable(targetId))
-              .filter(key -> !entries.containsKey(key))
-              .toList());
+      if (targetId != null) {
+        // The claim is recorded for good, so an earlier request can only record its target.
+        UUID id = submission.getTransfer().id();
+        submission.setRecordableIds(target == null ? List.of(id, targetId) : List.of(id));
+      }
       submission.finish(new Outcome.Refused(ErrorCode.ID_AMBIGUOUS, refusal));
     }
   }

@@ -1,0 +1,150 @@
+package io.kestrel.paymentfiles;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.command.CommandFailure;
+import io.kestrel.paymentfiles.iso20022.RefusalException;
+import io.kestrel.paymentfiles.iso20022.TransactionStatus.State;
+import io.kestrel.protocol.entry.Entry;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the original of one transaction of a pacs.004 or a pacs.002, whatever has happened to the
+ * directory. A UETR or a position names one payment. A {@code TxId} needs the payer's bank too,
+ * which is that of the transaction's {@link FollowUpBindings binding}, or else the directory's
+ * unless an earlier transaction contradicts that. Calls block, and throw as those of {@link
+ * IncomingPayments} do.
+ *
+ * @param key that of the transaction's binding
+ * @param idDeriver gives the ID of the transfer that executes the transaction for an original
+ */
+record OriginalResolver(
+    IncomingPayments incoming,
+    FollowUpBindings bindings,
+    FollowUp followUp,
+    UUID key,
+    Function<TransferReceipt, UUID> idDeriver) {
+  /** Returns the original, once the transaction is bound to its bank. */
+  TransferReceipt bindOriginal() {
+    TransferReceipt payment;
+    try {
+      payment =
+          requireOriginal(
+              incoming.getPayment(followUp.ids(), followUp.position(), followUp.route()));
+    } catch (RefusalException refusal) {
+      return findOriginalOfFormerBank(refusal);
+    }
+    int payerBankId = payment.getEntry().getPayerBankId();
+    if (isNamedByTxIdAlone() && !isRecorded(key) && !isExecuted(payment)) {
+      rejectOtherBanks(payment);
+    }
+    int boundBankId;
+    try {
+      boundBankId = bindings.bindKey(key, followUp, payment);
+    } catch (CommandFailure failure) {
+      // The resend of an executed transaction moves no money, so it needs no write.
+      if (!isExecuted(payment)) {
+        throw failure;
+      }
+      boundBankId = requireNonNullElse(bindings.findPayerBankId(key), payerBankId);
+    }
+    return boundBankId == payerBankId ? payment : getOriginalOfBank(boundBankId);
+  }
+
+  /** Throws {@code refusal} unless an earlier directory may have led to an original. */
+  private TransferReceipt findOriginalOfFormerBank(RefusalException refusal) {
+    Integer boundBankId = bindings.findPayerBankId(key);
+    if (boundBankId != null) {
+      return getOriginalOfBank(boundBankId);
+    }
+    if (isNamedByTxIdAlone()) {
+      rejectOtherBanks(incoming.findPayment(followUp.ids(), followUp.route()));
+      throw refusal;
+    }
+    List<TransferReceipt> payments =
+        incoming.listEarlierPayments(followUp.ids(), followUp.position());
+    if (payments.size() != 1) {
+      throw refusal;
+    }
+    TransferReceipt payment = getOriginalOfBank(payments.getFirst().getEntry().getPayerBankId());
+    if (!isExecuted(payment)) {
+      incoming.router().requireBank(followUp.route().payee(), incoming.bank().getBankId());
+    }
+    return payment;
+  }
+
+  /**
+   * Throws {@link RefusalException} if the agent and the {@code TxId} may have named the payment of
+   * another bank than that of {@code current}: by the binding of any transaction, or because an
+   * equal one was executed for it. Release 0.4.0 recorded no bindings.
+   *
+   * @param current the original by the current directory, or null if that gives none
+   */
+  private void rejectOtherBanks(@Nullable TransferReceipt current) {
+    UUID agentKey =
+        FollowUpBindings.deriveAgentKey(
+            followUp, requireNonNull(followUp.ids().findTransactionKey()));
+    for (TransferReceipt other : incoming.listEarlierPayments(followUp.ids(), Entry.NO_POSITION)) {
+      Integer bankId = other.getEntry().getPayerBankId();
+      if ((current == null || bankId != current.getEntry().getPayerBankId())
+          && (isExecuted(other) || bankId.equals(bindings.findPayerBankId(agentKey)))) {
+        throw new RefusalException(
+            State.UNRESOLVED,
+            "RC01",
+            "an earlier transaction with this OrgnlTxId was for the payment of bank %d at position=%d, and the directory has changed; add the position of the original%s"
+                .formatted(
+                    bankId,
+                    other.getPosition(),
+                    current == null
+                        ? ""
+                        : ", which is %d by the current directory"
+                            .formatted(current.getPosition())));
+      }
+    }
+  }
+
+  private TransferReceipt getOriginalOfBank(int payerBankId) {
+    return requireOriginal(
+        incoming.getPaymentOfBank(
+            followUp.ids(), followUp.position(), followUp.route(), payerBankId));
+  }
+
+  private TransferReceipt requireOriginal(TransferReceipt payment) {
+    UUID uetr = followUp.ids().findUetr();
+    // A transaction that reused the TxId was a conflict, and its UETR leads to no payment.
+    if (uetr != null
+        && followUp.position() == Entry.NO_POSITION
+        && !incoming.hasKey(payment, uetr)
+        && !isExecuted(payment)) {
+      throw new RefusalException(
+          State.UNRESOLVED,
+          "NOOR",
+          "the OrgnlTxId names the payment at position=%d, which was not recorded with OrgnlUETR=%s; if a match of the payer's message gives that position, add it as the clearing system reference"
+              .formatted(payment.getPosition(), uetr));
+    }
+    String mismatch = followUp.findAmountMismatch(payment);
+    // After a partial commit, the original's amount is the reserved or the settled one.
+    if (mismatch != null
+        && followUp.findAmountMismatch(incoming.readLatestEntry(payment)) != null) {
+      throw new RefusalException("AM09", mismatch);
+    }
+    return payment;
+  }
+
+  private boolean isNamedByTxIdAlone() {
+    return followUp.ids().findUetr() == null && followUp.position() == Entry.NO_POSITION;
+  }
+
+  private boolean isExecuted(TransferReceipt original) {
+    return isRecorded(idDeriver.apply(original));
+  }
+
+  private boolean isRecorded(UUID id) {
+    return incoming.ledger().findEntries(List.of(id)).containsKey(id);
+  }
+}
