@@ -13,6 +13,7 @@ import io.kestrel.command.profile.ClientProfile;
 import io.kestrel.gateway.ModelPayment.Answer;
 import io.kestrel.gateway.ModelPayment.Form;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.support.Json;
 import io.kestrel.testkit.fixture.KestrelProcess;
@@ -53,13 +54,17 @@ final class ModelMachine implements AutoCloseable {
   private volatile GatewayProcess gateway;
 
   ModelMachine(Path bankProfileFile, String name) throws IOException {
+    this(bankProfileFile, name, KeyPolicy.UETR_AND_TX_ID);
+  }
+
+  ModelMachine(Path bankProfileFile, String name, KeyPolicy keyPolicy) throws IOException {
     profileFile =
         Files.writeString(
             bankProfileFile.resolveSibling(name + ".toml"),
             Files.readString(bankProfileFile).replace("client.state", name + ".state"));
     ClientProfile profile = ClientProfile.read(profileFile);
     connection = profile.openConnection(ClientSettings.DEFAULT.withTimeout(TIMEOUT));
-    bank = connection.openBank(profile.bankId(), 0, profile.readSigner());
+    bank = connection.openBank(profile.bankId(), 0, profile.readSigner()).withKeyPolicy(keyPolicy);
     gateway = new GatewayProcess(profileFile);
   }
 
@@ -81,7 +86,7 @@ final class ModelMachine implements AutoCloseable {
       arguments.add("--tx-id=" + form.transactionId());
     }
     if (!isCancellation) {
-      long payee = form.payment().payeeAccount;
+      long payee = form.payeeAccount();
       fields.putAll(
           Map.of(
               "payer_account",
@@ -117,7 +122,7 @@ final class ModelMachine implements AutoCloseable {
         new Transfer(
                 keys.id(),
                 ModelPayment.PAYER_ACCOUNT,
-                form.payment().payeeAccount,
+                form.payeeAccount(),
                 form.amount(),
                 "EUR",
                 new byte[0])
@@ -159,6 +164,28 @@ final class ModelMachine implements AutoCloseable {
         .toList();
   }
 
+  /** Returns the pacs.002, or other text if the call has no result. */
+  String sendMessage(String message, boolean isFile, boolean isMatch) throws IOException {
+    if (!isFile) {
+      return postBody("/v1/iso20022" + (isMatch ? "/match" : ""), message).text();
+    }
+    Path directory = Files.createTempDirectory(profileFile.getParent(), "run");
+    Path file = Files.writeString(directory.resolve("message.xml"), message);
+    Path resultFile = directory.resolve("result");
+    runCommand(
+        List.of(
+            "transfer",
+            "submit",
+            "--file=" + file,
+            "--result-file=" + resultFile,
+            "--match=" + isMatch));
+    return Files.exists(resultFile) ? Files.readString(resultFile) : "";
+  }
+
+  GatewayProcess.Reply postBody(String path, String body) throws IOException {
+    return gateway.sendPost(path, body);
+  }
+
   /** Runs a file as a process, and kills that as soon as a look-up finds its first row. */
   void killFileRun(List<Form> forms) throws IOException, InterruptedException {
     Path file = writeFile(forms);
@@ -192,10 +219,7 @@ final class ModelMachine implements AutoCloseable {
                   form ->
                       "%s,100,%d,%s,EUR,%s\n"
                           .formatted(
-                              form.id(),
-                              form.payment().payeeAccount,
-                              form.formatAmount(),
-                              form.note()))
+                              form.id(), form.payeeAccount(), form.formatAmount(), form.note()))
               .collect(Collectors.joining("", "id,from,to,amount,currency,note\n", "")));
     }
     return Files.writeString(
@@ -222,7 +246,7 @@ final class ModelMachine implements AutoCloseable {
             form.transactionId() == null ? "" : "<TxId>" + form.transactionId() + "</TxId>",
             form.id() == null ? "" : "<UETR>" + form.payment().uuid + "</UETR>",
             form.formatAmount(),
-            form.payment().payeeAccount,
+            form.payeeAccount(),
             form.note());
   }
 

@@ -35,7 +35,13 @@ final class ModelPayment {
   }
 
   /** What one call states. {@code id} or {@code transactionId} may be null. */
-  record Form(ModelPayment payment, String id, String transactionId, long amount, String note) {
+  record Form(
+      ModelPayment payment,
+      String id,
+      String transactionId,
+      long payeeAccount,
+      long amount,
+      String note) {
     String formatAmount() {
       return BigDecimal.valueOf(amount, 2).toPlainString();
     }
@@ -74,6 +80,7 @@ final class ModelPayment {
         this,
         !isTransaction() || hasAllIds || keepsUetr ? spelling : null,
         isTransaction() && (hasAllIds || !keepsUetr) ? name : null,
+        payeeAccount,
         invoiceNumber + (editsAmount ? EDIT_CENTS : 0),
         editsNote ? "07.01.2027" : "2027-01-07");
   }

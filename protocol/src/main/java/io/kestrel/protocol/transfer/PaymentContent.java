@@ -53,7 +53,7 @@ public final class PaymentContent {
 
   /** Both transfers must pass {@link #hasContent}. */
   public static boolean hasEqualReference(Transfer left, Transfer right) {
-    return isCancellation(left) || isCancellation(right)
+    return (isCancellation(left) || isCancellation(right))
         ? hasEqualDigestPart(left, right, REFERENCE_OFFSET, Hash.SIZE)
         : Arrays.equals(left.reference(), right.reference())
             || statesNoReference(left)
