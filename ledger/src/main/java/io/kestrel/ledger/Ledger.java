@@ -46,6 +46,9 @@ import org.jspecify.annotations.Nullable;
  * it returns are immutable.
  */
 public final class Ledger {
+  /** The most by which one region's fast clocks can shorten a deadline. */
+  private static final long MAX_LEAD_MILLIS = 2000;
+
   /** Bounds the time that expiries add to a cut. */
   static final int MAX_EXPIRIES_PER_CUT = 512;
 
@@ -351,6 +354,15 @@ public final class Ledger {
   public @Nullable Account findAccount(long number) {
     int row = registry.accounts.rows.findRow(number);
     return row == RowTable.NO_ROW ? null : registry.getAccount(row);
+  }
+
+  /**
+   * Returns the estimated time of a batch: the network time, which lags while other regions are
+   * idle, or the batch's own time within {@link #MAX_LEAD_MILLIS} after it. Every earlier deadline
+   * has passed.
+   */
+  public static long estimateTimeMillis(long timestampMillis, long networkTimeMillis) {
+    return Math.clamp(timestampMillis - networkTimeMillis, 0, MAX_LEAD_MILLIS) + networkTimeMillis;
   }
 
   /** Returns the reservation whose entry is at {@code position} if it is open, otherwise null. */

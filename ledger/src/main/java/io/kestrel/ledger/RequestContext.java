@@ -21,16 +21,8 @@ record RequestContext(
     int bankRow,
     boolean isLegacy,
     ResultCode result) {
-  /** The most by which one region's fast clocks can shorten a deadline. */
-  private static final long MAX_LEAD_MILLIS = 2000;
-
-  /**
-   * Returns the estimated time: the network time, which lags while other regions are idle, or the
-   * batch's own time within {@link #MAX_LEAD_MILLIS} after it.
-   */
   long getTimeMillis() {
-    return Math.clamp(origin.timestampMillis() - networkTimeMillis, 0, MAX_LEAD_MILLIS)
-        + networkTimeMillis;
+    return Ledger.estimateTimeMillis(origin.timestampMillis(), networkTimeMillis);
   }
 
   /** After an outage of ordering, only {@link #latestTimeMillis} shows that time has passed. */

@@ -94,12 +94,14 @@ public final class ClusterClock {
     return computeLagMillis(chain) > TOLERANCE_MILLIS / 2;
   }
 
-  /** Returns how far the tip is behind the time on which most responsive voters agree, or 0. */
-  private long computeLagMillis(Chain chain) {
-    long tipMillis = chain.getTip().header().timestampMillis();
+  /** Returns the time on which most responsive voters agree, or else the tip's. */
+  public long computeMedianMillis(Chain chain) {
     return findMedianMillis(chain.getConfiguration(), clockCount -> clockCount / 2 + 1)
-            .orElse(tipMillis)
-        - tipMillis;
+        .orElse(chain.getTip().header().timestampMillis());
+  }
+
+  private long computeLagMillis(Chain chain) {
+    return computeMedianMillis(chain) - chain.getTip().header().timestampMillis();
   }
 
   /** Returns the median of the responsive voters' clocks, if a quorum of them is near it. */

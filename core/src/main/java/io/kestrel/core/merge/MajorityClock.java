@@ -1,5 +1,10 @@
 package io.kestrel.core.merge;
 
+import io.kestrel.protocol.runtime.Scheduler;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.Arrays;
+import io.kestrel.core.chain.ClusterClock;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainLink;
 import io.kestrel.core.chain.ChainStore;
@@ -15,11 +20,11 @@ import org.jspecify.annotations.Nullable;
  * network time, it advances during an outage, and it does not need correct clocks in this region.
  *
  * <p>A foreign header that imports an own batch was built after that batch. So that region's time
- * is at most the header's timestamp plus the time that has elapsed since the own batch.
+ * is at most the header's timestamp plus the time that has elapsed since the own batch. A region
+ * without such a header may have any time.
  */
 public final class MajorityClock {
-  /** The tightest bound of this many headers counts, which removes most waits for a heartbeat. */
-  private static final int SAMPLE_COUNT = 4;
+  public static final long UNBOUNDED = Long.MAX_VALUE;
 
   /** Exceeds the time for which a resumed leader dates its batches just after their parents. */
   private static final long ANCHOR_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -30,136 +35,110 @@ public final class MajorityClock {
   /** The time that the last batches of such a chain are taken to have needed to arrive. */
   private static final long MAX_DELAY_MILLIS = 500;
 
-  /**
-   * The bound for one foreign chain.
-   *
-   * @param header the recent header with the lowest timestamp relative to {@code importedLink}
-   * @param importedLink the newest own batch that {@code header} imports, or else the oldest held
-   * @param anchor an earlier batch of the foreign chain, whose extrapolation is a lower bound
-   * @param lastLink the foreign chain's newest batch
-   */
-  private record Sample(
-      BatchHeader header, ChainLink importedLink, ChainLink anchor, ChainLink lastLink) {
-    long getOffsetMillis() {
-      return header.timestampMillis() - importedLink.getHeader().timestampMillis();
-    }
-
-    boolean isUpperBound() {
-      BatchHeader imported = importedLink.getHeader();
-      return !anchor.isRestored()
-          && !importedLink.isRestored()
-          && header.getCoveredHeight(imported.clusterId()) == imported.height();
-    }
-
-    /** Own chain time can stand still, and a link can arrive late, so the later result counts. */
-    long computeTimeMillis(long monotonicNanos, long ownTimeMillis) {
-      if (!anchor.isRestored() && monotonicNanos - lastLink.getArrivalNanos() > SILENCE_NANOS) {
-        // No later header can correct a sample that an outage of this region has inflated.
-        return Math.max(
-                extrapolateTime(anchor, monotonicNanos), extrapolateTime(lastLink, monotonicNanos))
-            + MAX_DELAY_MILLIS;
-      }
-      long timeMillis = ownTimeMillis + getOffsetMillis();
-      if (!importedLink.isRestored()) {
-        timeMillis =
-            Math.max(timeMillis, extrapolateTime(importedLink, monotonicNanos) + getOffsetMillis());
-      }
-      return anchor.isRestored()
-          ? timeMillis
-          : Math.max(timeMillis, extrapolateTime(anchor, monotonicNanos));
-    }
-  }
+  private static final int MAX_PROPOSAL_COUNT = 1_024;
 
   private final ChainStore chains;
-  private final CutExecutor executor;
-  private final List<Sample> samples = new ArrayList<>();
-  private @Nullable Topology sampledTopology;
-  private long sampledHeightSum;
+  private final ClusterClock clusterClock;
+  private final Scheduler scheduler;
 
-  public MajorityClock(ChainStore chains, CutExecutor executor) {
+  /** A lying leader can delay a certificate, but cannot certify before a quorum has the batch. */
+  private final NavigableMap<Long, Long> proposalNanosByHeight = new TreeMap<>();
+
+  /** The first own batch that this process has seen arrive. */
+  private long firstLiveHeight = Long.MAX_VALUE;
+
+  public MajorityClock(ChainStore chains, ClusterClock clusterClock, Scheduler scheduler) {
     this.chains = chains;
-    this.executor = executor;
+    this.clusterClock = clusterClock;
+    this.scheduler = scheduler;
+  }
+
+  /** Records that this replica is about to vote for an own batch at {@code height}. */
+  public void recordProposal(long height) {
+    proposalNanosByHeight.putIfAbsent(height, scheduler.getMonotonicNanos());
+    if (proposalNanosByHeight.size() > MAX_PROPOSAL_COUNT) {
+      proposalNanosByHeight.pollFirstEntry();
+    }
+  }
+
+  public void recordOwnBatch(ChainLink link) {
+    if (!link.isRestored()) {
+      firstLiveHeight = Math.min(firstLiveHeight, link.getHeader().height());
+    }
   }
 
   /**
-   * Returns the bound for the instant {@code monotonicNanos}, or {@link Long#MAX_VALUE} until a
-   * majority has imported a batch that this process has seen arrive.
+   * Returns the current bound, or {@link #UNBOUNDED} until a majority has imported a batch that
+   * this process has seen arrive.
+   *
+   * @param sampleCount the tightest bound of so many headers counts for each region
    */
-  public long computeMaxTimeMillis(Topology topology, long monotonicNanos) {
+  public long computeMaxTimeMillis(Topology topology, int sampleCount) {
     Chain own = chains.findOwnChain();
     if (own == null || own.getLastLink().isRestored()) {
-      return Long.MAX_VALUE;
+      return UNBOUNDED;
     }
-    updateSamples(topology, own);
-    if (1 + samples.stream().filter(Sample::isUpperBound).count()
-        < MergeRules.getMajoritySize(topology)) {
-      return Long.MAX_VALUE;
-    }
-    long ownTimeMillis = extrapolateTime(own.getLastLink(), monotonicNanos);
-    long[] timesMillis = new long[samples.size() + 1];
-    for (int index = 0; index < samples.size(); index++) {
-      timesMillis[index] = samples.get(index).computeTimeMillis(monotonicNanos, ownTimeMillis);
-    }
-    timesMillis[samples.size()] = ownTimeMillis;
-    return DayHistory.selectMajorityTime(timesMillis);
+    long nowNanos = scheduler.getMonotonicNanos();
+    long[] timesMillis =
+        topology.clusterIds().stream()
+            .mapToLong(
+                clusterId ->
+                    clusterId == own.getClusterId()
+                        ? Math.max(
+                            extrapolateTime(own.getLastLink(), nowNanos),
+                            clusterClock.computeMedianMillis(own))
+                        : computeForeignTime(chains.getChain(clusterId), own, sampleCount, nowNanos))
+            .toArray();
+    long boundedCount = Arrays.stream(timesMillis).filter(millis -> millis != UNBOUNDED).count();
+    return boundedCount < MergeRules.getMajoritySize(topology)
+        ? UNBOUNDED
+        : DayHistory.selectMajorityTime(timesMillis);
   }
 
-  /** Returns whether a majority's executed batches were built after {@code monotonicNanos}. */
-  public boolean hasExecutedMajorityAfter(Topology topology, long monotonicNanos) {
-    Chain own = chains.findOwnChain();
-    if (own == null) {
-      return false;
-    }
-    long importedHeight =
-        MergeRules.findMajorityValue(
-            topology,
-            clusterId ->
-                chains
-                    .getChain(clusterId)
-                    .getHeader(executor.getExecutedHeight(clusterId))
-                    .getCoveredHeight(own.getClusterId()));
-    return own.holdsHeight(importedHeight)
-        && own.getLink(importedHeight).getArrivalNanos() > monotonicNanos;
+  /** Returns the highest own batch that the tips of a majority of the chains cover. */
+  public long findImportedHeight(Topology topology) {
+    return MergeRules.findMajorityValue(
+        topology,
+        clusterId ->
+            chains
+                .getChain(clusterId)
+                .getTip()
+                .header()
+                .getCoveredHeight(chains.getOwnClusterId()));
   }
 
-  private void updateSamples(Topology topology, Chain own) {
-    long heightSum = 0;
-    for (int clusterId : topology.clusterIds()) {
-      heightSum += chains.getHeight(clusterId);
-    }
-    if (heightSum != sampledHeightSum || !topology.equals(sampledTopology)) {
-      sampledTopology = topology;
-      sampledHeightSum = heightSum;
-      samples.clear();
-      for (int clusterId : topology.clusterIds()) {
-        if (clusterId != own.getClusterId()) {
-          samples.add(selectSample(chains.getChain(clusterId), own));
-        }
-      }
-    }
-  }
-
-  private static Sample selectSample(Chain foreign, Chain own) {
+  private long computeForeignTime(Chain foreign, Chain own, int sampleCount, long nowNanos) {
     ChainLink anchor = findAnchor(foreign);
-    Sample best = createSample(foreign, foreign.getHeight(), own, anchor);
-    long minHeight = Math.max(foreign.getHeight() - SAMPLE_COUNT + 1, foreign.getBaseHeight());
-    for (long height = foreign.getHeight() - 1; height >= minHeight; height--) {
-      Sample sample = createSample(foreign, height, own, anchor);
-      if (sample.isUpperBound() && sample.getOffsetMillis() < best.getOffsetMillis()) {
-        best = sample;
-      }
+    ChainLink lastLink = foreign.getLastLink();
+    if (anchor.isRestored()
+        || lastLink.getHeader().getCoveredHeight(own.getClusterId()) < firstLiveHeight) {
+      return UNBOUNDED;
     }
-    return best;
+    long minTimeMillis = extrapolateTime(anchor, nowNanos);
+    if (nowNanos - lastLink.getArrivalNanos() > SILENCE_NANOS) {
+      // No later header can correct a sample that an outage of this region has inflated.
+      return Math.max(minTimeMillis, extrapolateTime(lastLink, nowNanos)) + MAX_DELAY_MILLIS;
+    }
+    long timeMillis = UNBOUNDED;
+    long minHeight = Math.max(foreign.getHeight() - sampleCount + 1, foreign.getBaseHeight());
+    for (long height = minHeight; height <= foreign.getHeight(); height++) {
+      timeMillis = Math.min(timeMillis, computeSampleTime(foreign.getHeader(height), own, nowNanos));
+    }
+    return Math.max(minTimeMillis, timeMillis);
   }
 
-  private static Sample createSample(Chain foreign, long height, Chain own, ChainLink anchor) {
-    BatchHeader header = foreign.getHeader(height);
+  /** Own chain time can stand still, and a link can arrive late, so the longer period counts. */
+  private long computeSampleTime(BatchHeader header, Chain own, long nowNanos) {
     long importedHeight = header.getCoveredHeight(own.getClusterId());
-    return new Sample(
-        header,
-        own.getLink(Math.clamp(importedHeight, own.getBaseHeight(), own.getHeight())),
-        anchor,
-        foreign.getLastLink());
+    if (!own.holdsHeight(importedHeight) || own.getLink(importedHeight).isRestored()) {
+      return UNBOUNDED;
+    }
+    ChainLink imported = own.getLink(importedHeight);
+    long startNanos = proposalNanosByHeight.getOrDefault(importedHeight, imported.getArrivalNanos());
+    return header.timestampMillis()
+        + Math.max(
+            TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos),
+            extrapolateTime(own.getLastLink(), nowNanos) - imported.getHeader().timestampMillis());
   }
 
   /**

@@ -1,5 +1,11 @@
 package io.kestrel.core.pool;
 
+import java.util.function.ToLongFunction;
+import java.util.function.BooleanSupplier;
+import java.util.OptionalLong;
+import java.util.ArrayList;
+import java.util.List;
+import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.MajorityClock;
@@ -12,94 +18,137 @@ import io.kestrel.protocol.transfer.Request;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Defers a request that may have arrived after one of its deadlines, until it is known to be timely
- * or execution is certain to fail it. Execution knows only the batches' times, which are all in the
+ * Keeps a request out of batches until it is known to precede each of its deadlines, or execution
+ * is certain to fail that deadline. Execution knows only the batches' times, which are all in the
  * past if this region's chain time is slow while the other regions' batches are missing.
  */
 final class DeadlineGate {
-  /** A leader gets a request later than its followers, and has other samples of the clocks. */
-  private static final long FOLLOWER_MARGIN_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** Each role is stricter than the previous one, so correct replicas cost each other no view. */
+  private enum Role {
+    /** Votes for a request that it received before the deadline. */
+    VOTER(6, 0),
+    /** Proposes a request that reaches the voters before the deadline. */
+    LEADER(4, 100),
+    /** Expects the leader to propose a request. */
+    MONITOR(4, 1_000);
 
-  /** After an outage, the other regions may resume this much later than the first majority. */
-  private static final long RESUMPTION_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+    private final int sampleCount;
+    private final long marginNanos;
+
+    Role(int sampleCount, long marginMillis) {
+      this.sampleCount = sampleCount;
+      this.marginNanos = TimeUnit.MILLISECONDS.toNanos(marginMillis);
+    }
+  }
 
   private final ChainStore chains;
   private final CutExecutor executor;
   private final Ledger ledger;
-  private final Scheduler scheduler;
   private final MajorityClock clock;
+  private final RequestRouter router;
+  private final Scheduler scheduler;
 
-  DeadlineGate(ChainStore chains, CutExecutor executor, Scheduler scheduler) {
+  /**
+   * A view can fail because a restarted voter has no bound. It has one once a majority has imported
+   * the next batch, which has this height.
+   */
+  private long minImportedHeight;
+
+  DeadlineGate(
+      ChainStore chains,
+      CutExecutor executor,
+      MajorityClock clock,
+      RequestRouter router,
+      Scheduler scheduler) {
     this.chains = chains;
     this.executor = executor;
     this.ledger = executor.getLedger();
+    this.clock = clock;
+    this.router = router;
     this.scheduler = scheduler;
-    this.clock = new MajorityClock(chains, executor);
   }
 
-  /** Returns since when a batch may hold the request, or {@link Long#MAX_VALUE} if it may not. */
-  long getReleaseNanos(PendingRequest pending, boolean following) {
-    if (pending.deadlineReleaseNanos == Long.MAX_VALUE
-        && isReleased(pending, pending.arrivalNanos + (following ? FOLLOWER_MARGIN_NANOS : 0))) {
-      pending.deadlineReleaseNanos =
-          pending.wasDeferredForDeadline ? scheduler.getMonotonicNanos() : pending.arrivalNanos;
+  void onLeaderChanged() {
+    if (ledger.getRules().hasDeadlineVotes()) {
+      minImportedHeight = chains.getHeight(chains.getOwnClusterId()) + 1;
     }
-    pending.wasDeferredForDeadline |= pending.deadlineReleaseNanos == Long.MAX_VALUE;
-    return pending.deadlineReleaseNanos;
   }
 
   /**
-   * While a region is down, the network time can stay slow for longer than a request lives. So a
-   * request with other transfers waits only until the regions that respond have dated a cut.
+   * Returns a function, for one pass over the pool, that gives the time since when a batch may hold
+   * a request, or {@link Long#MAX_VALUE} if it may not.
    */
-  private boolean isReleased(PendingRequest pending, long arrivalNanos) {
-    int doubtfulCount = countDoubtfulTransfers(pending.request, arrivalNanos);
-    if (doubtfulCount == 0) {
-      return true;
-    }
-    if (doubtfulCount == pending.request.getTransferCount()
-        || !clock.hasExecutedMajorityAfter(ledger.getTopology(), arrivalNanos)) {
-      return false;
-    }
-    long nowNanos = scheduler.getMonotonicNanos();
-    pending.majorityExecutedNanos = Math.min(pending.majorityExecutedNanos, nowNanos);
-    return nowNanos - pending.majorityExecutedNanos >= RESUMPTION_GRACE_NANOS;
-  }
-
-  private int countDoubtfulTransfers(Request request, long arrivalNanos) {
-    // The next batch executes at this time or later, so each earlier deadline fails.
-    long passedMillis =
-        Math.max(
-            executor.getNetworkTimeMillis(),
-            chains.getChainTimeMillis() - executor.getLeadMillis(chains.getOwnClusterId()));
-    int doubtfulCount = 0;
-    for (int index = 0; index < request.getTransferCount(); index++) {
-      if (request.getKind(index).usesNetworkTime()) {
-        long deadlineMillis = findDeadlineMillis(request.getTransfer(index).action(), passedMillis);
-        if (deadlineMillis >= passedMillis
-            && clock.computeMaxTimeMillis(ledger.getTopology(), arrivalNanos) > deadlineMillis) {
-          doubtfulCount++;
-        }
+  ToLongFunction<PendingRequest> createReleaseCheck(boolean following) {
+    Check check = new Check(following ? Role.MONITOR : Role.LEADER);
+    return pending -> {
+      if (!check.isReleased(pending.getDeadlines(), check.nowNanos)) {
+        pending.deadlineReleaseNanos = Long.MAX_VALUE;
+      } else if (pending.isDeferredForDeadline()) {
+        pending.deadlineReleaseNanos = check.nowNanos;
       }
-    }
-    return doubtfulCount;
-  }
-
-  /**
-   * Returns {@link Long#MAX_VALUE} if no deadline applies. A reservation that has not executed here
-   * may have any deadline, of which {@code passedMillis} is the earliest that matters.
-   */
-  private long findDeadlineMillis(Action action, long passedMillis) {
-    return switch (action) {
-      case Action.Reservation(long deadlineMillis) -> deadlineMillis;
-      case Group group -> group.expiryMillis();
-      case Action.ReservationEnd end when end.reservation().position() >= ledger.getSize() ->
-          passedMillis;
-      case Action.ReservationEnd end -> {
-        Reservation reservation = ledger.findReservation(end.reservation().position());
-        yield reservation == null ? Long.MAX_VALUE : reservation.deadlineMillis();
-      }
-      default -> Long.MAX_VALUE;
+      return pending.deadlineReleaseNanos;
     };
+  }
+
+  /** Returns a check that gives true once this replica may vote for {@code requests}. */
+  BooleanSupplier createProposalCheck(List<MarkedRequest> requests, PendingRequestTable table) {
+    record Proposed(RequestDeadlines deadlines, long arrivalNanos) {}
+    List<Proposed> waiting = new ArrayList<>();
+    long proposalNanos = scheduler.getMonotonicNanos();
+    for (MarkedRequest marked : requests) {
+      if (RequestDeadlines.hasDeadlines(marked.request())) {
+        PendingRequest pending = table.find(marked.request());
+        waiting.add(
+            pending == null
+                ? new Proposed(new RequestDeadlines(marked.request()), proposalNanos)
+                : new Proposed(pending.getDeadlines(), pending.arrivalNanos));
+      }
+    }
+    return () -> {
+      Check check = new Check(Role.VOTER);
+      waiting.removeIf(proposed -> check.isReleased(proposed.deadlines(), proposed.arrivalNanos()));
+      return waiting.isEmpty() || !ledger.getRules().hasDeadlineVotes();
+    };
+  }
+
+  /** Samples the clocks at most once. */
+  private final class Check {
+    private final Role role;
+    private final long nowNanos = scheduler.getMonotonicNanos();
+    private OptionalLong maxTimeMillis = OptionalLong.empty();
+
+    Check(Role role) {
+      this.role = role;
+    }
+
+    boolean isReleased(RequestDeadlines deadlines, long arrivalNanos) {
+      if (deadlines.isEmpty()) {
+        return true;
+      }
+      // The next batch executes at this time or later, so each earlier deadline fails.
+      long passedMillis =
+          Ledger.estimateTimeMillis(chains.getChainTimeMillis(), executor.getNetworkTimeMillis());
+      long deadlineMillis = deadlines.findEarliestMillis(ledger, passedMillis);
+      if (deadlineMillis == RequestDeadlines.NO_DEADLINE) {
+        return true;
+      }
+      if (maxTimeMillis.isEmpty()) {
+        maxTimeMillis = OptionalLong.of(computeMaxTimeMillis());
+      }
+      return maxTimeMillis.getAsLong() != MajorityClock.UNBOUNDED
+          && maxTimeMillis.getAsLong() - TimeUnit.NANOSECONDS.toMillis(nowNanos - arrivalNanos)
+              <= deadlineMillis;
+    }
+
+    private long computeMaxTimeMillis() {
+      long timeMillis = clock.computeMaxTimeMillis(ledger.getTopology(), role.sampleCount);
+      if (role == Role.VOTER || timeMillis == MajorityClock.UNBOUNDED) {
+        return timeMillis;
+      }
+      return clock.findImportedHeight(ledger.getTopology()) < minImportedHeight
+          ? MajorityClock.UNBOUNDED
+          : timeMillis
+              + TimeUnit.NANOSECONDS.toMillis(role.marginNanos + router.getWaitToleranceNanos());
+    }
   }
 }

@@ -50,7 +50,7 @@ final class OverdueRequests {
       if (nowNanos - pending.arrivalNanos < overdueAgeNanos) {
         break;
       }
-      if (pending.isPrefetched()) {
+      if (pending.isPrefetched() || pending.isDeferredForDeadline()) {
         continue;
       }
       overdueNanosByOwner.putIfAbsent(

@@ -74,13 +74,10 @@ public final class PendingRequest extends RequestCheck {
   /** When it arrived, or {@link OverdueRequests} last sent it to the leader again. */
   long forwardNanos;
 
-  /** Set by {@link DeadlineGate}; {@link Long#MAX_VALUE} until that has released the request. */
-  long deadlineReleaseNanos = Long.MAX_VALUE;
+  /** Set by {@link DeadlineGate}; {@link Long#MAX_VALUE} while that defers the request. */
+  long deadlineReleaseNanos;
 
-  boolean wasDeferredForDeadline;
-
-  /** When {@link DeadlineGate} first saw a majority's batches from after the arrival execute. */
-  long majorityExecutedNanos = Long.MAX_VALUE;
+  private @Nullable RequestDeadlines deadlines;
 
   PendingRequest(
       Request request,
@@ -96,6 +93,7 @@ public final class PendingRequest extends RequestCheck {
     this.informedLeader = origin == Origin.CLIENT ? null : sender;
     this.arrivalNanos = arrivalNanos;
     this.forwardNanos = arrivalNanos;
+    this.deadlineReleaseNanos = arrivalNanos;
     this.lookupHeight = lookupHeight;
   }
 
@@ -113,6 +111,17 @@ public final class PendingRequest extends RequestCheck {
   boolean isRecorded(int index, RecentTransferIds recentIds) {
     return TransferIdIndex.isRecorded(getPositions()[index])
         || recentIds.contains(getKeys().get(index));
+  }
+
+  RequestDeadlines getDeadlines() {
+    if (deadlines == null) {
+      deadlines = new RequestDeadlines(request);
+    }
+    return deadlines;
+  }
+
+  boolean isDeferredForDeadline() {
+    return deadlineReleaseNanos == Long.MAX_VALUE;
   }
 
   boolean isPrefetched() {

@@ -1,5 +1,8 @@
 package io.kestrel.core.pool;
 
+import java.util.function.ToLongFunction;
+import java.util.function.BooleanSupplier;
+import io.kestrel.core.merge.MajorityClock;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ChainStore;
@@ -68,6 +71,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   private final BankThrottle throttle;
   private final PoolCapacity capacity;
   private final DeadlineGate deadlineGate;
+  private final MajorityClock majorityClock;
   private Runnable changeListener = () -> {};
   private long nextPurgeNanos = Long.MIN_VALUE;
 
@@ -80,7 +84,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
       WriteAvailability availability,
       IndexCoverage coverage,
       RequestRouter router,
-      LongSupplier pacingDelayNanos,
+ MajorityClock majorityClock, LongSupplier pacingDelayNanos,
       ReplicaSettings settings,
       Environment environment) {
     this.identityKey = identityKey;
@@ -105,7 +109,8 @@ public final class RequestPool implements ChainListener, ExecutionListener {
             scheduler);
     this.overdueRequests = new OverdueRequests(table, router, throttle, this::isAwaitingBatch);
     this.capacity = new PoolCapacity(table, recentIds, overdueRequests, throttle);
-    this.deadlineGate = new DeadlineGate(chains, executor, scheduler);
+    this.deadlineGate = new DeadlineGate(chains, executor, majorityClock, router, scheduler);
+ this.majorityClock = majorityClock;
     checker.addListener(this::onChecked);
   }
 
@@ -266,6 +271,16 @@ public final class RequestPool implements ChainListener, ExecutionListener {
         && scheduler.getMonotonicNanos() - pending.arrivalNanos > RETURN_CHECK_TIMEOUT_NANOS;
   }
 
+  /** Returns a check that gives true once no late transfer of {@code payload} can succeed. */
+  public BooleanSupplier createDeadlineCheck(Payload payload) {
+    return deadlineGate.createProposalCheck(payload.requests(), table);
+  }
+
+  /** Records that this replica is about to vote for the batch at {@code height}. */
+  public void recordProposal(long height) {
+    majorityClock.recordProposal(height);
+  }
+
   public BatchMarker createBatchMarker() {
     return new BatchMarker(recentIds, admission);
   }
@@ -283,6 +298,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     List<MarkedRequest> selected = new ArrayList<>();
     BatchMarker marker = createBatchMarker();
     BankThrottle.Usage usage = new BankThrottle.Usage();
+ ToLongFunction<PendingRequest> deadlineRelease = deadlineGate.createReleaseCheck(/* following= */ false);
     for (PendingRequest pending : table.getAll()) {
       if (usage.getTotalBytes() >= maxBytes
           || selected.size() == Payload.MAX_REQUEST_COUNT
@@ -295,7 +311,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
       if (isProposable(pending)
           && usage.getBankBytes(bankId) < maxBytes * 3L / 4
           && throttle.admitsBank(bankId, usage)
-          && deadlineGate.getReleaseNanos(pending, /* following= */ false) != Long.MAX_VALUE
+          && deadlineRelease.applyAsLong(pending) != Long.MAX_VALUE
           && !isSignerUnauthorized(pending)
           && marker.acceptsFormat(pending.request)
           && pending.request.getHeader().expiryMillis() >= timestampMillis) {
@@ -318,7 +334,8 @@ public final class RequestPool implements ChainListener, ExecutionListener {
    */
   public long getOldestArrivalNanos() {
     boolean following = router.isFollowing();
-    long oldestNanos = Long.MAX_VALUE;
+    ToLongFunction<PendingRequest> deadlineRelease = deadlineGate.createReleaseCheck(following);
+ long oldestNanos = Long.MAX_VALUE;
     for (PendingRequest pending : table.getAll()) {
       if (pending.arrivalNanos >= oldestNanos) {
         break;
@@ -328,7 +345,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
             Math.max(
                 pending.arrivalNanos, throttle.getReleaseNanos(pending.getBankId(), following));
         if (dueNanos < oldestNanos && isAwaitingBatch(pending) && !isExpired(pending)) {
-          dueNanos = Math.max(dueNanos, deadlineGate.getReleaseNanos(pending, following));
+          dueNanos = Math.max(dueNanos, deadlineRelease.applyAsLong(pending));
           oldestNanos = Math.min(oldestNanos, dueNanos);
         }
       }
@@ -346,6 +363,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   /** Hands the requests that clients gave to this replica to a new leader. */
   public void onLeaderChanged() {
     throttle.clearExcess();
+ deadlineGate.onLeaderChanged();
     onChecked(deferredChecks.startAllChecks());
     List<PendingRequest> submitted = new ArrayList<>(table.getAll());
     submitted.removeIf(pending -> !pending.isSubmittedHere() || !isProposable(pending));
@@ -366,7 +384,8 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   @Override
   public void onBatchAppended(Chain chain, CertifiedBatch batch, Payload payload) {
     if (chain.getClusterId() == chains.getOwnClusterId()) {
-      if (payload.nextConfiguration() != null) {
+      majorityClock.recordOwnBatch(chain.getLastLink());
+ if (payload.nextConfiguration() != null) {
         // A removed voter's clients resend ordered requests, which only a check here answers.
         deferredChecks.suspendDeferral();
       }

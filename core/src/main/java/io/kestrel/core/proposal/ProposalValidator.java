@@ -133,7 +133,8 @@ public final class ProposalValidator {
         () -> payload.startsTermHistory() || executor.hasTermHistory(),
         () -> verifyMergeFields(header, parent, complainedTerm, payload),
         () -> epochChanges.verifyEpochEnd(configuration, header.timestampMillis(), payload),
-        () -> rateLimit.tryAcquire(payload),
+        requests.createDeadlineCheck(payload),
+ () -> rateLimit.tryAcquire(payload),
         () -> verifyVotedCutImported(header, payload));
   }
 

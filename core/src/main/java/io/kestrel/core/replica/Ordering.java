@@ -1,5 +1,6 @@
 package io.kestrel.core.replica;
 
+import io.kestrel.core.merge.MajorityClock;
 import io.kestrel.consensus.AgreementEngine;
 import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.consensus.AgreementHost;
@@ -217,7 +218,7 @@ final class Ordering {
         availability,
         coverage,
         router,
-        pacer::getExtraDelayNanos,
+ new MajorityClock(state.chains, state.clock, environment.scheduler()), pacer::getExtraDelayNanos,
         settings,
         environment);
   }

@@ -104,4 +104,9 @@ public record Rules(int version) {
   public boolean limitsStateSize() {
     return version >= V5;
   }
+
+  /** Returns whether voters require that a proposal's requests arrived before their deadlines. */
+  public boolean hasDeadlineVotes() {
+    return version >= V5;
+  }
 }

@@ -1,5 +1,7 @@
 package io.kestrel.testkit.ordering;
 
+import io.kestrel.core.chain.ClusterClock;
+import io.kestrel.core.merge.MajorityClock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.core.chain.PeerDirectory;
@@ -529,9 +531,7 @@ class RequestPoolTest {
                 settings::batchIntervalNanos,
                 settings::batchIntervalNanos,
                 settings,
-                new RecordingNetwork(),
-                scheduler),
-            () -> 0,
+                new RecordingNetwork(), scheduler), new MajorityClock(harness.chains, new ClusterClock(directory, scheduler), scheduler), () -> 0,
             settings,
             environment);
     harness.chains.addListener(created);

@@ -1,5 +1,9 @@
 package io.kestrel.testkit.simulator;
 
+import java.util.stream.IntStream;
+import java.util.function.Supplier;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,12 +32,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Deadlines at a home with wrong clocks. The home coordinates, unless a test says otherwise. */
 class LateRequestTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
-  private static final int PAYER = SimulatedBanks.getFirstBankId(2);
   private static final byte[] NO_REFERENCE = new byte[0];
-
-  private static final String SLOW_NETWORK_TIME =
-      "The regions that respond make the network time slow; see"
-          + " journal/bugs/late-commit-succeeds.md.";
 
   enum Kind {
     COMMIT,
@@ -41,7 +40,8 @@ class LateRequestTest {
     GROUP
   }
 
-  private final Simulation simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4));
+  private Simulation simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4));
+  private int payerId = SimulatedBanks.getFirstBankId(2);
   private int homeId;
   private int idCount;
 
@@ -53,13 +53,7 @@ class LateRequestTest {
     TransferReceipt reservation = createReservation(deadline);
     pauseOtherRegionsAround(deadline);
 
-    CompletableFuture<Outcome> outcome =
-        switch (kind) {
-          case COMMIT -> getHomeBank().commitReservation(createId(), reservation, 1);
-          case RESERVATION ->
-              getHomeBank().createReservation(createPayment(getHomeBankId(), PAYER), deadline);
-          case GROUP -> submitGroup(deadline);
-        };
+    CompletableFuture<Outcome> outcome = submitRequest(kind, reservation, deadline);
 
     assertFailsAfterResumption(outcome);
   }
@@ -128,38 +122,103 @@ class LateRequestTest {
     simulation.runUntil(
         "a saved payment",
         () ->
-            await(getHomeBank().submit(createPayment(getHomeBankId(), PAYER)))
+            await(getHomeBank().submit(createHomePayment()))
                 instanceof Outcome.Saved,
         TIMEOUT);
 
     assertCommitSucceeds(reservation);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Only the leader defers a late request; see journal/bugs/late-commit-succeeds.md.",
-      withExceptions = AssertionError.class)
-  void lateCommitFailsUnderALyingLeader() throws ReflectiveOperationException {
+  @ParameterizedTest
+  @EnumSource
+  void lateRequestFailsUnderALyingLeader(Kind kind) throws ReflectiveOperationException {
     startNetwork(-8_000);
     Instant deadline = getTimeIn(3_000);
     TransferReceipt reservation = createReservation(deadline);
+    SimulatedReplica liar = requireNonNull(simulation.findLeader(homeId));
     pauseOtherRegionsAround(deadline);
-    Object table =
-        ReviewScenario.readField(
-            requireNonNull(simulation.findLeader(homeId)).getReplica(),
-            "ordering",
-            "requests",
-            "table");
-    Method getAll = table.getClass().getDeclaredMethod("getAll");
-    getAll.setAccessible(true);
 
-    CompletableFuture<Outcome> commit = getHomeBank().commitReservation(createId(), reservation, 1);
-    simulation.runFor(Duration.ofMillis(100));
-    for (Object pending : (Collection<?>) getAll.invoke(table)) {
-      ReviewScenario.getAccessibleField(pending, "deadlineReleaseNanos").setLong(pending, 0);
-    }
+    CompletableFuture<Outcome> outcome = submitRequest(kind, reservation, deadline);
+    skipDeferral(liar);
+
+    assertFailsAfterResumption(outcome);
+    assertThat(simulation.findLeader(homeId)).isNotSameAs(liar);
+  }
+
+  /** All clocks are correct, and voters accept a timestamp that is 4 s early. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void lateCommitFailsUnderALeaderThatBackdatesItsBatches(int regionCount)
+      throws ReflectiveOperationException {
+    int[] voterCounts = IntStream.generate(() -> 4).limit(regionCount).toArray();
+    simulation = new Simulation(SimulationSettings.create(1, voterCounts));
+    payerId = regionCount == 1 ? getHomeBankId() + 1 : payerId;
+    startNetwork(0);
+    Instant deadline = getTimeIn(3_000);
+    TransferReceipt reservation = createReservation(deadline);
+    SimulatedReplica liar = requireNonNull(simulation.findLeader(homeId));
+    backdateBatches(liar, 4_000);
+    pauseOtherRegionsAround(deadline);
+
+    CompletableFuture<Outcome> commit = submitRequest(Kind.COMMIT, reservation, deadline);
+    skipDeferral(liar);
 
     assertFailsAfterResumption(commit);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, -8_000})
+  void commitsAroundTheirDeadlinesReplaceNoLeader(long clockOffsetMillis) {
+    homeId = 1;
+    startNetwork(clockOffsetMillis);
+    Instant firstDeadline = getTimeIn(40_000);
+    List<TransferReceipt> reservations = new ArrayList<>();
+    for (int index = 0; index < 30; index++) {
+      reservations.add(createReservation(firstDeadline.plusSeconds(2L * index)));
+    }
+    long suspicionCount = simulation.getLog().getCount("leader_suspected");
+
+    for (int index = 0; index < reservations.size(); index++) {
+      Instant sendTime = firstDeadline.plusSeconds(2L * index).minusMillis(20L * index);
+      simulation.runFor(Duration.between(getTimeIn(0), sendTime));
+      var _ = getHomeBank().commitReservation(createId(), reservations.get(index), 1);
+    }
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(simulation.getLog().getCount("leader_suspected")).isEqualTo(suspicionCount);
+  }
+
+  @Test
+  void timelyReservationTakesNoLongerThanAPayment() {
+    startNetwork(0);
+    Duration paymentLatency = measureLatency(() -> getHomeBank().submit(createHomePayment()));
+
+    Duration latency =
+        measureLatency(
+            () -> getHomeBank().createReservation(createHomePayment(), getTimeIn(60_000)));
+
+    assertThat(latency).isLessThan(paymentLatency.plusMillis(100));
+  }
+
+  /** The quorum needs a voter that has no bound on the other regions' time. */
+  @Test
+  void timelyReservationsSucceedAfterTheRestartOfANeededVoter() {
+    startNetwork(0);
+    List<SimulatedReplica> followers = new ArrayList<>(simulation.getReplicas(homeId));
+    followers.remove(simulation.findLeader(homeId));
+    followers.get(0).kill();
+    followers.get(1).kill();
+    followers.get(1).start();
+
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+    for (int count = 0; count < 30; count++) {
+      outcomes.add(getHomeBank().createReservation(createHomePayment(), getTimeIn(60_000)));
+      simulation.runFor(Duration.ofMillis(100));
+    }
+
+    for (CompletableFuture<Outcome> outcome : outcomes) {
+      assertThat(awaitReceipt(outcome).getResult()).isEqualTo(ResultCode.RESERVED);
+    }
   }
 
   @Test
@@ -194,7 +253,6 @@ class LateRequestTest {
   }
 
   @Test
-  @ExpectedToFail(value = SLOW_NETWORK_TIME, withExceptions = AssertionError.class)
   void lateCommitAmongPaymentsFailsAtASlowHomeWhileARegionIsDown() {
     startNetwork(-30_000);
 
@@ -202,23 +260,67 @@ class LateRequestTest {
   }
 
   @Test
-  @ExpectedToFail(value = SLOW_NETWORK_TIME, withExceptions = AssertionError.class)
   void lateCommitFailsAtASlowHomeThatRestartedWhileARegionIsDown() {
     startNetwork(-30_000);
     simulation.getReplicas(1).forEach(SimulatedReplica::kill);
     // Snapshots prune the batch that the failed region imported last.
     for (int count = 0; count < 40; count++) {
-      awaitReceipt(getHomeBank().submit(createPayment(getHomeBankId(), PAYER)));
+      awaitReceipt(getHomeBank().submit(createHomePayment()));
       simulation.runFor(Duration.ofSeconds(2));
     }
     simulation.getReplicas(homeId).forEach(SimulatedReplica::kill);
     simulation.getReplicas(homeId).forEach(SimulatedReplica::start);
     simulation.runFor(Duration.ofSeconds(15));
-    awaitReceipt(getHomeBank().submit(createPayment(getHomeBankId(), PAYER)));
+    awaitReceipt(getHomeBank().submit(createHomePayment()));
     TransferReceipt reservation = createReservation(getTimeIn(3_000));
     simulation.runFor(Duration.ofSeconds(6));
 
     assertNotPaid(getHomeBank().commitReservation(createId(), reservation, 1));
+  }
+
+  private CompletableFuture<Outcome> submitRequest(
+      Kind kind, TransferReceipt reservation, Instant deadline) {
+    return switch (kind) {
+      case COMMIT -> getHomeBank().commitReservation(createId(), reservation, 1);
+      case RESERVATION -> getHomeBank().createReservation(createHomePayment(), deadline);
+      case GROUP -> submitGroup(deadline);
+    };
+  }
+
+  /** Makes {@code liar} forget the deadlines of the request that it is about to receive. */
+  private void skipDeferral(SimulatedReplica liar) throws ReflectiveOperationException {
+    simulation.runFor(Duration.ofMillis(100));
+    Map<?, ?> requests =
+        (Map<?, ?>)
+            ReviewScenario.readField(liar.getReplica(), "ordering", "requests", "table", "requests");
+    assertThat(requests).hasSize(1);
+    for (Object pending : requests.values()) {
+      ((Collection<?>) ReviewScenario.readField(pending, "deadlines", "deadlines")).clear();
+    }
+  }
+
+  private static void backdateBatches(SimulatedReplica liar, long lagMillis)
+      throws ReflectiveOperationException {
+    liar.setClockOffsetMillis(-lagMillis);
+    Object clock = ReviewScenario.readField(liar.getReplica(), "state", "clock");
+    Map<Object, Long> reports =
+        new LinkedHashMap<>() {
+          @Override
+          public Long put(Object peer, Long offsetMillis) {
+            return super.put(peer, offsetMillis - lagMillis);
+          }
+        };
+    ReviewScenario.getAccessibleField(clock, "offsetMillisByPeer").set(clock, reports);
+  }
+
+  private Duration measureLatency(Supplier<CompletableFuture<Outcome>> submission) {
+    Instant start = getTimeIn(0);
+    assertThat(awaitReceipt(submission.get()).getResult().isSuccess()).isTrue();
+    return Duration.between(start, getTimeIn(0));
+  }
+
+  private Transfer createHomePayment() {
+    return createPayment(getHomeBankId(), payerId);
   }
 
   /** Returns 3 s after the deadline. */
@@ -229,14 +331,14 @@ class LateRequestTest {
     return reservation;
   }
 
-  /** Returns the commit's outcome, and then those of payments that share its request. */
+  /** Returns the commit's outcome, and then those of payments that were submitted with it. */
   private List<CompletableFuture<Outcome>> submitCommitAmongPayments(TransferReceipt reservation) {
     List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
     for (int count = 0; count < 20; count++) {
       if (count == 10) {
         outcomes.addFirst(getHomeBank().commitReservation(createId(), reservation, 1));
       }
-      outcomes.add(getHomeBank().submit(createPayment(getHomeBankId(), PAYER)));
+      outcomes.add(getHomeBank().submit(createHomePayment()));
     }
     return outcomes;
   }
@@ -286,14 +388,14 @@ class LateRequestTest {
 
   private CompletableFuture<Outcome> submitGroup(Instant expiry) {
     Group.Leg leg =
-        new Group.Leg(getAccount(getHomeBankId()), getAccount(PAYER), 1, "EUR", NO_REFERENCE);
+        new Group.Leg(getAccount(getHomeBankId()), getAccount(payerId), 1, "EUR", NO_REFERENCE);
     return getHomeBank().submitGroup(getHomeBank().proposeGroup(createId(), List.of(leg), expiry));
   }
 
   private TransferReceipt createReservation(Instant deadline) {
-    BankClient payer = simulation.getBanks().getClient(PAYER);
+    BankClient payer = simulation.getBanks().getClient(payerId);
     TransferReceipt receipt =
-        awaitReceipt(payer.createReservation(createPayment(PAYER, getHomeBankId()), deadline));
+        awaitReceipt(payer.createReservation(createPayment(payerId, getHomeBankId()), deadline));
     assertThat(receipt.getResult()).isEqualTo(ResultCode.RESERVED);
     simulation.runUntilVotersAreCurrent(TIMEOUT);
     return receipt;

@@ -176,7 +176,7 @@ public final class BankQueue {
 
   /**
    * Takes the oldest submission and, if it can share a request, the others among the oldest {@code
-   * maxCount} that can. Groups and returns between them stay queued, so that they do not split the
+   * maxCount} that can share it. The rest stay queued, so that they do not split the
    * request (journal/settlement-load.md). Requires a queue that is not empty.
    */
   List<Submission> takeRequest(int maxCount) {
@@ -189,7 +189,9 @@ public final class BankQueue {
           || (taken.isEmpty() && !sharesRequest(kind))) {
         break;
       }
-      (sharesRequest(kind) ? taken : skipped).add(submissions.remove());
+      boolean isTaken =
+          taken.isEmpty() || canShareRequest(taken.get(0).getTransfer().getKind(), kind);
+      (isTaken ? taken : skipped).add(submissions.remove());
     }
     skipped.descendingIterator().forEachRemaining(submissions::addFirst);
     return taken.isEmpty() ? takeSubmissions(1) : taken;
@@ -435,5 +437,10 @@ public final class BankQueue {
   /** A return's check can delay or invalidate its whole request. */
   private static boolean sharesRequest(TransferKind kind) {
     return !kind.requiresOwnRequest() && kind != TransferKind.RETURN;
+  }
+
+  /** A leader can defer a request with deadlines until it expires, so it holds no payment. */
+  private static boolean canShareRequest(TransferKind firstKind, TransferKind kind) {
+    return sharesRequest(kind) && kind.usesNetworkTime() == firstKind.usesNetworkTime();
   }
 }
