@@ -29,14 +29,24 @@ After a replica's start, an outage or a snapshot, requests with deadlines wait f
 - The bound subtracted the own chain's lead, which a slow region then "proves" for correct clocks. It no longer does.
 - A sample that an outage had inflated stayed for as long as its region was down. After 5 s of silence, that region's last headers are extrapolated instead.
 
-**What remains while a region is down.** If a region that the majority then needs is slow, a late commit is still paid, by up to that region's error, in two cases. Its request has other transfers,
-which a longer deferral would expire; an SDK that sent it alone would avoid that. Or the leader has not heard the failed region since its start, and so cannot tell which of the other two is wrong.
+**The second version left three cases open:** a lying leader of the home, a request with other transfers while a region is down and another is slow, and a leader that restarted since that region failed. One rule closes them:
+*no correct replica proposes or accepts a request until a majority of the regions is known to have had a time before its deadlines when it arrived, or execution is certain to fail them.*
 
-**What remains under a liar.** A lying leader of the home can skip the deferral, and date its batch up to 10 s early.
+- Under rules 5 each voter applies the bound to the time at which it received the request, with no tolerance. It abstains and does not reject. A quorum has a correct voter, so a liar gains nothing.
+- The earlier objection was that a bank could then depose a correct leader by committing at the deadline. The tolerance is now on the leader's side: it needs 100 ms more, plus the allowance for slow cores, and takes the tightest of 4 headers where a voter takes that of 6.
+- A liar can date its batches 10 s early, and delay their certificates. So the own region's time is at least the median of its voters' clocks, and a sample counts from the proposal of the imported batch.
+- A region that has imported no batch since this replica's start may have any time. It counted as early before.
+- No request is released for its other transfers. The SDK sends payments in requests of their own instead.
+- "Certain to fail" used the chain's lead, which can grow before the batch executes. It now uses only the bound of execution that never falls.
+- A restarted voter has no bound until a new batch is imported. After a change of leader, requests with deadlines therefore wait for that, and such a voter costs at most one view.
 
-- No rule that executes a cut from its own headers can tell. A timely commit, and a late one while the other regions pause, can have the same certified headers, and must then have the same result.
-- Voters could apply the bound to proposals. Theirs differ from the leader's, so without a tolerance any bank could depose a correct leader by committing at the deadline. With one, the liar keeps that tolerance.
+`RequestDeadlines` decodes a request once, and a deferred request no longer counts as overdue.
 
-So only the third option closes it, at the cost above. The late commit still needs the payee's signature, and precedes the reservation's expiry entry.
+**Cost of the rule.** The last 100 ms before a deadline. About a round trip for requests with deadlines after each change of leader. A second signature for a bank that mixes payments and reservations.
+A program of 0.4.0 still mixes them, so its payments are refused with a doubtful commit. While one region is down and another is fast, a replica that started since cannot tell the fast region from the slow one, and defers deadlines between the two times.
+If only some voters started since, they can replace each other's leaders while such a request is in the pool.
 
-**Tests.** `LateRequestTest`. `lateCommitFailsUnderALyingLeader` and both cases with a region down are expected failures.
+**What the rule assumes.** A majority of the regions dates its batches correctly. If the leaders of a majority all lie, they can date them up to 10 s early, which voters allow for the skew of clocks.
+The home's voters then see what they would see if their own clocks were 10 s fast, and in that case a commit must succeed. So no rule separates the two. A network that runs rules 4 has only the leader's check, since leaders of 0.4.0 defer nothing.
+
+**Tests.** `LateRequestTest`. Without the voters' check, `lateRequestFailsUnderALyingLeader` and `lateCommitFailsUnderALeaderThatBackdatesItsBatches` fail.
