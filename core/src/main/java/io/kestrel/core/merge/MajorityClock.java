@@ -1,19 +1,16 @@
 package io.kestrel.core.merge;
 
-import io.kestrel.protocol.runtime.Scheduler;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Arrays;
-import io.kestrel.core.chain.ClusterClock;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainLink;
 import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.chain.ClusterClock;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.genesis.Topology;
-import java.util.ArrayList;
-import java.util.List;
+import io.kestrel.protocol.runtime.Scheduler;
+import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * This replica's upper bound on the time that a majority of the regions' clocks shows. Unlike the
@@ -87,7 +84,8 @@ public final class MajorityClock {
                         ? Math.max(
                             extrapolateTime(own.getLastLink(), nowNanos),
                             clusterClock.computeMedianMillis(own))
-                        : computeForeignTime(chains.getChain(clusterId), own, sampleCount, nowNanos))
+                        : computeForeignTime(
+                            chains.getChain(clusterId), own, sampleCount, nowNanos))
             .toArray();
     long boundedCount = Arrays.stream(timesMillis).filter(millis -> millis != UNBOUNDED).count();
     return boundedCount < MergeRules.getMajoritySize(topology)
@@ -122,7 +120,8 @@ public final class MajorityClock {
     long timeMillis = UNBOUNDED;
     long minHeight = Math.max(foreign.getHeight() - sampleCount + 1, foreign.getBaseHeight());
     for (long height = minHeight; height <= foreign.getHeight(); height++) {
-      timeMillis = Math.min(timeMillis, computeSampleTime(foreign.getHeader(height), own, nowNanos));
+      timeMillis =
+          Math.min(timeMillis, computeSampleTime(foreign.getHeader(height), own, nowNanos));
     }
     return Math.max(minTimeMillis, timeMillis);
   }
@@ -134,7 +133,8 @@ public final class MajorityClock {
       return UNBOUNDED;
     }
     ChainLink imported = own.getLink(importedHeight);
-    long startNanos = proposalNanosByHeight.getOrDefault(importedHeight, imported.getArrivalNanos());
+    long startNanos =
+        proposalNanosByHeight.getOrDefault(importedHeight, imported.getArrivalNanos());
     return header.timestampMillis()
         + Math.max(
             TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos),

@@ -1,21 +1,17 @@
 package io.kestrel.core.pool;
 
-import java.util.function.ToLongFunction;
-import java.util.function.BooleanSupplier;
-import java.util.OptionalLong;
-import java.util.ArrayList;
-import java.util.List;
-import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.MajorityClock;
 import io.kestrel.ledger.Ledger;
-import io.kestrel.ledger.Reservation;
+import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.runtime.Scheduler;
-import io.kestrel.protocol.transfer.Action;
-import io.kestrel.protocol.transfer.Group;
-import io.kestrel.protocol.transfer.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 
 /**
  * Keeps a request out of batches until it is known to precede each of its deadlines, or execution

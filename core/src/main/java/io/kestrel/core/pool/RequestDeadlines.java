@@ -1,19 +1,14 @@
 package io.kestrel.core.pool;
 
-import java.util.stream.IntStream;
-import java.util.Queue;
-import java.util.PriorityQueue;
-import java.util.Comparator;
-import io.kestrel.core.chain.ChainStore;
-import io.kestrel.core.merge.CutExecutor;
-import io.kestrel.core.merge.MajorityClock;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.ledger.Reservation;
-import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.Group;
 import io.kestrel.protocol.transfer.Request;
-import java.util.concurrent.TimeUnit;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.stream.IntStream;
 
 /** The deadlines of one request's transfers, decoded once. */
 final class RequestDeadlines {

@@ -1,13 +1,11 @@
 package io.kestrel.core.pool;
 
-import java.util.function.ToLongFunction;
-import java.util.function.BooleanSupplier;
-import io.kestrel.core.merge.MajorityClock;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.ExecutionListener;
+import io.kestrel.core.merge.MajorityClock;
 import io.kestrel.core.pool.PendingRequest.Forwarding;
 import io.kestrel.core.pool.PendingRequest.Origin;
 import io.kestrel.core.runtime.Environment;
@@ -37,7 +35,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +84,8 @@ public final class RequestPool implements ChainListener, ExecutionListener {
       WriteAvailability availability,
       IndexCoverage coverage,
       RequestRouter router,
- MajorityClock majorityClock, LongSupplier pacingDelayNanos,
+      MajorityClock majorityClock,
+      LongSupplier pacingDelayNanos,
       ReplicaSettings settings,
       Environment environment) {
     this.identityKey = identityKey;
@@ -110,7 +111,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     this.overdueRequests = new OverdueRequests(table, router, throttle, this::isAwaitingBatch);
     this.capacity = new PoolCapacity(table, recentIds, overdueRequests, throttle);
     this.deadlineGate = new DeadlineGate(chains, executor, majorityClock, router, scheduler);
- this.majorityClock = majorityClock;
+    this.majorityClock = majorityClock;
     checker.addListener(this::onChecked);
   }
 
@@ -298,7 +299,8 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     List<MarkedRequest> selected = new ArrayList<>();
     BatchMarker marker = createBatchMarker();
     BankThrottle.Usage usage = new BankThrottle.Usage();
- ToLongFunction<PendingRequest> deadlineRelease = deadlineGate.createReleaseCheck(/* following= */ false);
+    ToLongFunction<PendingRequest> deadlineRelease =
+        deadlineGate.createReleaseCheck(/* following= */ false);
     for (PendingRequest pending : table.getAll()) {
       if (usage.getTotalBytes() >= maxBytes
           || selected.size() == Payload.MAX_REQUEST_COUNT
@@ -335,7 +337,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   public long getOldestArrivalNanos() {
     boolean following = router.isFollowing();
     ToLongFunction<PendingRequest> deadlineRelease = deadlineGate.createReleaseCheck(following);
- long oldestNanos = Long.MAX_VALUE;
+    long oldestNanos = Long.MAX_VALUE;
     for (PendingRequest pending : table.getAll()) {
       if (pending.arrivalNanos >= oldestNanos) {
         break;
@@ -363,7 +365,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   /** Hands the requests that clients gave to this replica to a new leader. */
   public void onLeaderChanged() {
     throttle.clearExcess();
- deadlineGate.onLeaderChanged();
+    deadlineGate.onLeaderChanged();
     onChecked(deferredChecks.startAllChecks());
     List<PendingRequest> submitted = new ArrayList<>(table.getAll());
     submitted.removeIf(pending -> !pending.isSubmittedHere() || !isProposable(pending));
@@ -385,7 +387,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   public void onBatchAppended(Chain chain, CertifiedBatch batch, Payload payload) {
     if (chain.getClusterId() == chains.getOwnClusterId()) {
       majorityClock.recordOwnBatch(chain.getLastLink());
- if (payload.nextConfiguration() != null) {
+      if (payload.nextConfiguration() != null) {
         // A removed voter's clients resend ordered requests, which only a check here answers.
         deferredChecks.suspendDeferral();
       }

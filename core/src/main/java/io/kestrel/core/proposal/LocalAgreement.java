@@ -321,7 +321,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   public void storeBatch(Batch batch, Runnable onStored) {
     log.storeProposal(batch);
     lastStoredBatch = batch;
- requests.recordProposal(batch.getHeader().height());
+    requests.recordProposal(batch.getHeader().height());
     fetcher.requireImports(batch.getHeader(), Objects.requireNonNull(findLeader()));
     storage.start(() -> validator.holdsImports(batch.getHeader()), onStored, _ -> {});
   }

@@ -134,7 +134,7 @@ public final class ProposalValidator {
         () -> verifyMergeFields(header, parent, complainedTerm, payload),
         () -> epochChanges.verifyEpochEnd(configuration, header.timestampMillis(), payload),
         requests.createDeadlineCheck(payload),
- () -> rateLimit.tryAcquire(payload),
+        () -> rateLimit.tryAcquire(payload),
         () -> verifyVotedCutImported(header, payload));
   }
 

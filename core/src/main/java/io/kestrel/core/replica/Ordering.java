@@ -1,6 +1,5 @@
 package io.kestrel.core.replica;
 
-import io.kestrel.core.merge.MajorityClock;
 import io.kestrel.consensus.AgreementEngine;
 import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.consensus.AgreementHost;
@@ -15,6 +14,7 @@ import io.kestrel.core.exchange.BatchExchange;
 import io.kestrel.core.failover.CoordinatorMonitor;
 import io.kestrel.core.failover.LeaderMonitor;
 import io.kestrel.core.merge.ImportRules;
+import io.kestrel.core.merge.MajorityClock;
 import io.kestrel.core.pool.AdmissionPolicy;
 import io.kestrel.core.pool.CommandSlots;
 import io.kestrel.core.pool.ControlRecordPool;
@@ -218,7 +218,8 @@ final class Ordering {
         availability,
         coverage,
         router,
- new MajorityClock(state.chains, state.clock, environment.scheduler()), pacer::getExtraDelayNanos,
+        new MajorityClock(state.chains, state.clock, environment.scheduler()),
+        pacer::getExtraDelayNanos,
         settings,
         environment);
   }

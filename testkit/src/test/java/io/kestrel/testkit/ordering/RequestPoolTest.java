@@ -1,10 +1,10 @@
 package io.kestrel.testkit.ordering;
 
-import io.kestrel.core.chain.ClusterClock;
-import io.kestrel.core.merge.MajorityClock;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.core.chain.ClusterClock;
 import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.merge.MajorityClock;
 import io.kestrel.core.pool.AdmissionPolicy;
 import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.pool.Refusal;
@@ -531,7 +531,10 @@ class RequestPoolTest {
                 settings::batchIntervalNanos,
                 settings::batchIntervalNanos,
                 settings,
-                new RecordingNetwork(), scheduler), new MajorityClock(harness.chains, new ClusterClock(directory, scheduler), scheduler), () -> 0,
+                new RecordingNetwork(),
+                scheduler),
+            new MajorityClock(harness.chains, new ClusterClock(directory, scheduler), scheduler),
+            () -> 0,
             settings,
             environment);
     harness.chains.addListener(created);

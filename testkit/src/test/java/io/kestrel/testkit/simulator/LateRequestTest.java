@@ -1,9 +1,5 @@
 package io.kestrel.testkit.simulator;
 
-import java.util.stream.IntStream;
-import java.util.function.Supplier;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,20 +10,22 @@ import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.transfer.Group;
 import io.kestrel.protocol.transfer.Transfer;
-import java.lang.reflect.Method;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Deadlines at a home with wrong clocks. The home coordinates, unless a test says otherwise. */
 class LateRequestTest {
@@ -121,9 +119,7 @@ class LateRequestTest {
     simulation.getReplicas().forEach(SimulatedReplica::start);
     simulation.runUntil(
         "a saved payment",
-        () ->
-            await(getHomeBank().submit(createHomePayment()))
-                instanceof Outcome.Saved,
+        () -> await(getHomeBank().submit(createHomePayment())) instanceof Outcome.Saved,
         TIMEOUT);
 
     assertCommitSucceeds(reservation);
@@ -292,8 +288,9 @@ class LateRequestTest {
     simulation.runFor(Duration.ofMillis(100));
     Map<?, ?> requests =
         (Map<?, ?>)
-            ReviewScenario.readField(liar.getReplica(), "ordering", "requests", "table", "requests");
-    
+            ReviewScenario.readField(
+                liar.getReplica(), "ordering", "requests", "table", "requests");
+
     for (Object pending : requests.values()) {
       ((Collection<?>) ReviewScenario.readField(pending, "deadlines", "deadlines")).clear();
     }

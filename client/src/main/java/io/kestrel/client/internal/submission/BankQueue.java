@@ -176,8 +176,8 @@ public final class BankQueue {
 
   /**
    * Takes the oldest submission and, if it can share a request, the others among the oldest {@code
-   * maxCount} that can share it. The rest stay queued, so that they do not split the
-   * request (journal/settlement-load.md). Requires a queue that is not empty.
+   * maxCount} that can share it. The rest stay queued, so that they do not split the request
+   * (journal/settlement-load.md). Requires a queue that is not empty.
    */
   List<Submission> takeRequest(int maxCount) {
     List<Submission> taken = new ArrayList<>();
