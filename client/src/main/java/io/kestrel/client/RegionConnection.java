@@ -205,9 +205,6 @@ public final class RegionConnection implements AutoCloseable {
 
     private Builder(Genesis genesis, String regionName) {
       Names.validateName("regionName", regionName);
-      if (genesis.findRecovery() != null) {
-        RecoverySignatures.verifyThreshold(Ed25519.INSTANCE, genesis);
-      }
       this.genesis = genesis;
       this.regionName = regionName;
     }
@@ -282,6 +279,7 @@ public final class RegionConnection implements AutoCloseable {
      * @throws IllegalArgumentException if the stored state is of another network
      */
     public RegionConnection open() {
+      RecoverySignatures.verifyThreshold(Ed25519.INSTANCE, genesis);
       ClientState state = loadState();
       SystemRuntime runtime = new SystemRuntime(genesis.getNetworkId());
       return new RegionConnection(this, state, runtime.createClientRuntime(), runtime::close);
@@ -289,6 +287,7 @@ public final class RegionConnection implements AutoCloseable {
 
     /** Starts connecting on {@code runtime}, which the caller owns. Throws like {@link #open()}. */
     public RegionConnection open(ClientRuntime runtime) {
+      RecoverySignatures.verifyThreshold(runtime.signatureScheme(), genesis);
       return new RegionConnection(this, loadState(), runtime, () -> {});
     }
 
@@ -301,6 +300,7 @@ public final class RegionConnection implements AutoCloseable {
      *     unrelated network
      */
     public Adoption adoptRecovery() throws IOException {
+      RecoverySignatures.verifyThreshold(Ed25519.INSTANCE, genesis);
       ClientState stored = stateStore == null ? null : stateStore.load();
       Recovery ended = stored == null ? null : genesis.findRecoveryOf(stored.networkId());
       if (stateStore != null && stored != null && ended != null) {

@@ -269,8 +269,12 @@ public final class CutExecutor implements ChainListener {
   }
 
   private void executeCuts(long budgetBytes) {
+    if (ledger.lacksRecoveredPrefix()) {
+      // The restore of a snapshot schedules the next step.
+      return;
+    }
     long remainingBytes = budgetBytes;
-    while (remainingBytes > 0 && !ledger.lacksRecoveredPrefix()) {
+    while (remainingBytes > 0) {
       if (committedCuts.isEmpty()) {
         committedCuts.addAll(protocol.findCommittedCuts(ledger.getTopology(), executedCut));
       }

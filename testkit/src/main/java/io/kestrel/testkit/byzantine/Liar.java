@@ -18,6 +18,7 @@ import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.runtime.Diagnostics;
+import io.kestrel.protocol.transfer.Request;
 import io.kestrel.server.ServerHooks;
 import io.kestrel.testkit.workload.Action.Behavior;
 import java.util.EnumMap;
@@ -25,6 +26,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,12 +39,14 @@ public final class Liar implements ServerHooks {
   private final KeptEpochKeys keptKeys;
   private final Map<Behavior, Long> attemptCounts = new EnumMap<>(Behavior.class);
   private Set<Behavior> activeBehaviors = Set.of();
+  private boolean hasInsertedRequest;
 
   // Replaced at each start of the replica.
   private @Nullable Diagnostics diagnostics;
   private @Nullable ReplicaObserver observer;
   private @Nullable CensoringNetwork censor;
   private @Nullable FalseReplies falseReplies;
+  private @Nullable InsertingNetwork inserter;
 
   public Liar(Genesis genesis, int clusterId) {
     this(genesis, clusterId, new KeptEpochKeys());
@@ -60,6 +64,12 @@ public final class Liar implements ServerHooks {
   public void setBehaviors(Set<Behavior> behaviors) {
     activeBehaviors = behaviors;
     behaviors.forEach(behavior -> attemptCounts.putIfAbsent(behavior, 0L));
+  }
+
+  /** Adds a request to this process's next proposal, whose timestamp {@code factory} takes. */
+  public void insertRequest(LongFunction<Request> factory) {
+    hasInsertedRequest = true;
+    requireNonNull(inserter).insertRequest(factory);
   }
 
   /** Returns the number of lies for each behavior that has ever been on. */
@@ -112,7 +122,8 @@ public final class Liar implements ServerHooks {
             keptKeys,
             createSwitch(STALE_EPOCH),
             createCounter(STALE_EPOCH));
-    return environment.withNetwork(network);
+    inserter = new InsertingNetwork(network, () -> hasInsertedRequest, observer);
+    return environment.withNetwork(inserter);
   }
 
   @Override

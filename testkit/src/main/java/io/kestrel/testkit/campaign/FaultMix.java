@@ -21,6 +21,7 @@ final class FaultMix {
   private final ChangeInjector changes;
   private final FaultInjector faults;
   private final List<FaultKind> kinds;
+  private final List<SimulatedReplica> faultyReplicas;
 
   /**
    * Installs the liars, and starts {@code simulation} with 1, 2 or 4 times {@code
@@ -33,7 +34,7 @@ final class FaultMix {
       int minCallsPerSecond) {
     this.simulation = simulation;
     this.random = random;
-    List<SimulatedReplica> faultyReplicas = selectFaultyReplicas();
+    faultyReplicas = selectFaultyReplicas();
     timeline = new FaultTimeline(simulation);
     lies = new LieInjector(simulation, timeline, faultyReplicas);
     changes = new ChangeInjector(simulation);
@@ -43,6 +44,15 @@ final class FaultMix {
     List<FaultKind> shuffled = new ArrayList<>(allowedKinds);
     Collections.shuffle(shuffled, random);
     kinds = shuffled.subList(0, 1 + random.nextInt(shuffled.size()));
+  }
+
+  LieInjector getLies() {
+    return lies;
+  }
+
+  /** Returns the voters that count toward f. */
+  List<SimulatedReplica> getFaultyReplicas() {
+    return faultyReplicas;
   }
 
   ChangeInjector getChanges() {

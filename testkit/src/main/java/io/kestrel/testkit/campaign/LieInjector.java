@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Makes banks lie, and the replicas that the scenario has counted toward f. */
 final class LieInjector {
@@ -115,6 +116,11 @@ final class LieInjector {
     lyingBankById
         .computeIfAbsent(bankId, _ -> new LyingBank(simulation, bankId))
         .sendConflictingRequests();
+  }
+
+  /** Returns the liar that leads {@code clusterId}, or null if a correct voter does. */
+  @Nullable Liar findLyingLeader(int clusterId) {
+    return liarByReplica.get(simulation.findLeader(clusterId));
   }
 
   void stopLies() {

@@ -18,12 +18,16 @@ import org.jspecify.annotations.Nullable;
 
 /** P7: each submitted entry, of any kind, belongs to a request that a key of its bank signed. */
 final class BankSignatureChecker {
-  private final SigningContext signing;
+  private SigningContext signing;
   private final Map<Integer, List<PublicKey>> keysByBankId = new HashMap<>();
   private final List<Hash> transferHashes = new ArrayList<>();
   private @Nullable RequestSignature openRequest;
 
   BankSignatureChecker(Hash networkId) {
+    signing = new SigningContext(FastSignatureScheme.INSTANCE, networkId);
+  }
+
+  void setNetworkId(Hash networkId) {
     signing = new SigningContext(FastSignatureScheme.INSTANCE, networkId);
   }
 

@@ -72,6 +72,11 @@ final class DurabilityChecker {
     this.orderChecker = orderChecker;
   }
 
+  /** Leaves out the entries of a recovered prefix, which no cut has added. */
+  void skipPrefix(int prefixSize) {
+    checkedSize = prefixSize;
+  }
+
   DurableState addReplica(int clusterId, PublicKey identityKey) {
     DurableState state = new DurableState(this, clusterId);
     getStates(clusterId).computeIfAbsent(identityKey, _ -> new ArrayList<>()).add(state);

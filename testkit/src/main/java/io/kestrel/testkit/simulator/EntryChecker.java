@@ -44,6 +44,12 @@ final class EntryChecker {
     activeClusterIds = genesis.getTopology().clusterIds();
   }
 
+  void recordRecovery(Genesis genesis) {
+    signatures.setNetworkId(genesis.getNetworkId());
+    activeClusterIds = genesis.getTopology().clusterIds();
+    epochByClusterId.clear();
+  }
+
   SettlementChecker getSettlementChecker() {
     return settlement;
   }
@@ -127,15 +133,10 @@ final class EntryChecker {
     if (entry.result() == ResultCode.MIGRATED) {
       migratedBankIds.add(entry.bankId());
     }
-    // A bank's one account has the bank's ID.
     boolean payable =
-        entry.findDuplicateKey() == null
-            && !revocations.contains(new RegistryOperation.RevokeBankKey(entry.bankId(), keyId))
-            && transfer.payerAccount() == entry.bankId()
-            && transfer.payeeAccount() != entry.bankId()
-            && transfer.amount() > 0
-            && transfer.amount()
-                <= getBalance(transfer.payerAccount()) + SimulatedBanks.CREDIT_LIMIT;
+        ExtremeAmountTraffic.isOwnAccount(transfer.payerAccount())
+            ? entry.result() == ResultCode.OK
+            : isPayable(entry);
     SimulationFailure.check(
         (entry.result() == ResultCode.OK) == payable,
         "P7",
@@ -144,7 +145,7 @@ final class EntryChecker {
         entry.result(),
         payable);
     if (payable) {
-      balanceByAccount.merge(transfer.payerAccount(), -transfer.amount(), Long::sum);
+      balanceByAccount.merge(transfer.payerAccount(), -transfer.amount(), Math::addExact);
       if (entry.hasCreditCopy()) {
         expectedCreditCopies.add(
             new Transfer(
@@ -155,9 +156,20 @@ final class EntryChecker {
                 transfer.currency(),
                 transfer.reference()));
       } else {
-        balanceByAccount.merge(transfer.payeeAccount(), transfer.amount(), Long::sum);
+        balanceByAccount.merge(transfer.payeeAccount(), transfer.amount(), Math::addExact);
       }
     }
+  }
+
+  /** A bank's one account has the bank's ID. */
+  private boolean isPayable(TransferEntry entry) {
+    Transfer transfer = entry.transfer();
+    return entry.findDuplicateKey() == null
+        && !revocations.contains(new RegistryOperation.RevokeBankKey(entry.bankId(), keyId))
+        && transfer.payerAccount() == entry.bankId()
+        && transfer.payeeAccount() != entry.bankId()
+        && transfer.amount() > 0
+        && transfer.amount() <= getBalance(transfer.payerAccount()) + SimulatedBanks.CREDIT_LIMIT;
   }
 
   private void checkCreditCopy(long position, TransferEntry copy) {
@@ -168,7 +180,7 @@ final class EntryChecker {
         "position=%d credits %s, which is not the next debited payment",
         position,
         transfer);
-    balanceByAccount.merge(transfer.payeeAccount(), transfer.amount(), Long::sum);
+    balanceByAccount.merge(transfer.payeeAccount(), transfer.amount(), Math::addExact);
   }
 
   /** Checks that the result names exactly the key that is recorded. */

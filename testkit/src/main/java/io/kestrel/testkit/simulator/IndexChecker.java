@@ -46,6 +46,20 @@ public final class IndexChecker {
     }
   }
 
+  /** Checks that no running replica takes one of {@code keys}, which have no entry, as recorded. */
+  public static void checkAbsentKeys(Simulation simulation, List<TransferKey> keys) {
+    for (SimulatedReplica member : simulation.getReplicas()) {
+      SimulationFailure.check(
+          !member.isRunning()
+              || Arrays.stream(member.getReplica().getStateSync().getIdIndex().findPositions(keys))
+                  .noneMatch(TransferIdIndex::isRecorded),
+          "P4",
+          "%s knows one of keys=%s, which have no entry",
+          member.getName(),
+          keys);
+    }
+  }
+
   /** Looks up every recorded ID on each running replica, with the blocks of its remote runs. */
   public static void checkResolvedIds(Simulation simulation, Duration timeout) {
     List<Entry> canonical = simulation.getOrderChecker().getEntries();

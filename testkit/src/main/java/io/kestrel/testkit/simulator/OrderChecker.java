@@ -61,13 +61,17 @@ public final class OrderChecker {
       for (byte[] bytes :
           store.readEntries(
               new PositionRange(entries.size(), store.getSize()), Integer.MAX_VALUE)) {
-        frontier.append(bytes, 0, bytes.length);
-        entries.add(Entry.fromBytes(bytes));
-        rootBySize.put(frontier.getSize(), frontier.getRoot());
+        appendEntry(bytes);
         onEntry.accept(entries.size() - 1L, entries.getLast());
       }
     }
     checkRoot("P2", replicaName, store.getSize(), store.copyFrontier().getRoot());
+  }
+
+  void appendEntry(byte[] bytes) {
+    frontier.append(bytes, 0, bytes.length);
+    entries.add(Entry.fromBytes(bytes));
+    rootBySize.put(frontier.getSize(), frontier.getRoot());
   }
 
   void checkRoot(String promise, String observer, long size, Hash root) {

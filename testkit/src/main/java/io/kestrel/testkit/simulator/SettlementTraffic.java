@@ -38,7 +38,7 @@ import java.util.stream.Stream;
  * Reservations, groups, returns and freezes through the real SDK, on two further accounts of each
  * simulated bank. It checks every receipt and read against {@link SettlementChecker}.
  */
-final class SettlementTraffic {
+public final class SettlementTraffic {
   private static final long FIRST_ACCOUNT = 1L << 50;
   private static final int MAX_ACCOUNT_COUNT = 1_000;
   private static final List<String> CURRENCIES = List.of("EUR", "SGD");
@@ -72,6 +72,12 @@ final class SettlementTraffic {
 
   static long getAccount(int bankId, int currencyIndex) {
     return FIRST_ACCOUNT + (long) bankId * CURRENCIES.size() + currencyIndex;
+  }
+
+  /** Returns a payment of one minor unit between two banks' accounts. */
+  public static Transfer createMinimalPayment(UUID id, int payerId, int payeeId) {
+    return new Transfer(
+        id, getAccount(payerId, 1), getAccount(payeeId, 1), 1, CURRENCIES.get(1), new byte[0]);
   }
 
   static int getOwnerId(long account) {

@@ -74,7 +74,10 @@ public final class SimulatedBanks {
     }
   }
 
-  SimulatedBanks(Simulation simulation, EntryChecker entryChecker) {
+  /** The traffic also repeats {@code recoveredSubmissions}, which an earlier network answered. */
+  SimulatedBanks(
+      Simulation simulation, EntryChecker entryChecker, List<Submission> recoveredSubmissions) {
+    submissions.addAll(recoveredSubmissions);
     this.simulation = simulation;
     this.entryChecker = entryChecker;
     this.freshnessChecker =
@@ -232,7 +235,9 @@ public final class SimulatedBanks {
       operations.addAll(createAdmission(bankId, bankId / BANKS_PER_REGION));
     }
     CompletableFuture<ResultCode> result =
-        simulation.getOperator().submit(Scope.NETWORK, operations);
+        simulation.getGenesis().findRecovery() == null
+            ? simulation.getOperator().submit(Scope.NETWORK, operations)
+            : CompletableFuture.completedFuture(ResultCode.OK);
     simulation.runUntil(
         "every replica knows the banks",
         () ->

@@ -21,6 +21,7 @@ import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TopologyEntry;
 import io.kestrel.protocol.genesis.OperatorSet;
+import io.kestrel.protocol.genesis.Recovery;
 import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.runtime.Diagnostics;
@@ -267,7 +268,10 @@ public final class SimulatedOperator {
 
   private List<Command> listCommands(Scope scope) {
     List<Command> commands = new ArrayList<>();
-    for (Entry entry : simulation.getOrderChecker().getEntries()) {
+    List<Entry> entries = simulation.getOrderChecker().getEntries();
+    Recovery recovery = simulation.getGenesis().findRecovery();
+    int firstPosition = recovery == null ? 0 : (int) recovery.prefix().size();
+    for (Entry entry : entries.subList(firstPosition, entries.size())) {
       if (entry instanceof CommandEntry recorded && recorded.getCommand().scope().equals(scope)) {
         commands.add(recorded.getCommand());
       }

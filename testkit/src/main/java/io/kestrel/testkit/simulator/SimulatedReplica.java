@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -322,15 +323,22 @@ public final class SimulatedReplica {
 
   /** Stores the epoch keys, and for a cluster's first voter also its first vote state. */
   void format(List<PrivateKey> epochKeys, boolean firstVoter) {
+    writeOffline(
+        storage -> {
+          simulation.getActivationChecker().recordDisk(this, storage.epochKeys());
+          storage.epochKeys().add(epochKeys);
+          if (firstVoter) {
+            Replica.formatFirstVoter(storage, () -> {});
+          }
+        });
+  }
+
+  /** Passes the storage of this stopped replica to {@code writer}, and completes its writes. */
+  void writeOffline(Consumer<ReplicaStorage> writer) {
     Deque<Runnable> tasks = new ArrayDeque<>();
-    ReplicaStorage storage =
+    writer.accept(
         SimulatedStorage.open(
-            disk, tasks::add, tasks::add, FastSignatureScheme.INSTANCE, simulation.splitRandom());
-    simulation.getActivationChecker().recordDisk(this, storage.epochKeys());
-    storage.epochKeys().add(epochKeys);
-    if (firstVoter) {
-      Replica.formatFirstVoter(storage, () -> {});
-    }
+            disk, tasks::add, tasks::add, FastSignatureScheme.INSTANCE, simulation.splitRandom()));
     while (!tasks.isEmpty()) {
       tasks.removeFirst().run();
     }

@@ -7,13 +7,16 @@ import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.replica.ReplicaStatus;
 import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.runtime.ReplicaSettings;
+import io.kestrel.ledger.EntryReplayer;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.entry.Entry;
+import io.kestrel.protocol.entry.EntryKeys;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisVoter;
 import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
+import io.kestrel.protocol.transfer.TransferKey;
 import io.kestrel.storage.index.RunLayout;
 import io.kestrel.testkit.disk.SimulatedStorage;
 import io.kestrel.testkit.fixture.SeededNetwork;
@@ -21,9 +24,11 @@ import io.kestrel.testkit.workload.RoundTrips;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -71,6 +76,15 @@ public final class Simulation {
 
   /** Creates a network whose genesis has {@code rulesVersion}. */
   public Simulation(SimulationSettings settings, int rulesVersion) {
+    this(settings, rulesVersion, null);
+  }
+
+  /** Creates a network that recovers the ledger of {@code previous}, which must have finished. */
+  public Simulation(SimulationSettings settings, Simulation previous) {
+    this(settings, Rules.LATEST, previous);
+  }
+
+  private Simulation(SimulationSettings settings, int rulesVersion, @Nullable Simulation previous) {
     this.settings = settings;
     random = new SplittableRandom(settings.seed());
     keys = new SeededNetwork(FastSignatureScheme.INSTANCE, settings.seed());
@@ -86,12 +100,25 @@ public final class Simulation {
                     createRegion(region, voterCount).stream()
                         .map(replica -> keys.createVoter(replica.getMember()))
                         .toList()));
-    genesis =
+    Genesis regionsGenesis =
         keys.createGenesis(
             votersByRegion, settings::getEngineName, settings.snapshotInterval(), rulesVersion);
-    entryChecker = new EntryChecker(genesis);
+    if (previous == null) {
+      genesis = regionsGenesis;
+      entryChecker = new EntryChecker(genesis);
+    } else {
+      RecoveredPrefix prefix = new RecoveredPrefix(previous, regionsGenesis);
+      genesis = prefix.getGenesis();
+      entryChecker = previous.entryChecker;
+      entryChecker.recordRecovery(genesis);
+      prefix.getEntries().forEach(entry -> orderChecker.appendEntry(entry.toBytes()));
+      durabilityChecker.skipPrefix(prefix.getEntries().size());
+      replicas.forEach(replica -> replica.writeOffline(prefix::installLedger));
+    }
     operator = new SimulatedOperator(this);
-    banks = new SimulatedBanks(this, entryChecker);
+    banks =
+        new SimulatedBanks(
+            this, entryChecker, previous == null ? List.of() : previous.banks.getSubmissions());
   }
 
   /** Replaces the leader timeout and the ordering timeout of the replicas that start later. */
@@ -190,6 +217,20 @@ public final class Simulation {
         () -> listRunningVoters().stream().allMatch(this::hasWholeLedger),
         timeout);
     banks.checkFinalState(listRunningVoters());
+  }
+
+  /** Executes the canonical ledger again from its entries alone, as an auditor does. */
+  public void auditLedger() {
+    EntryReplayer replayer = new EntryReplayer(genesis, FastSignatureScheme.INSTANCE);
+    Set<TransferKey> recordedKeys = new HashSet<>();
+    for (Entry entry : orderChecker.getEntries()) {
+      byte[] bytes = entry.toBytes();
+      replayer.replayEntry(bytes);
+      for (TransferKey key : EntryKeys.listKeys(bytes)) {
+        SimulationFailure.check(recordedKeys.add(key), "P4", "key=%s has two entries", key);
+      }
+    }
+    SimulationFailure.check(!replayer.isInsideRequest(), "P7", "the ledger ends inside a request");
   }
 
   /** Creates and formats the first voters of a new cluster, without starting them. */
