@@ -268,6 +268,14 @@ public final class PeerDirectory implements ChainListener {
         addVoters(peers, chain.getConfiguration());
       }
     }
+    for (int clusterId : ledger.listClusterIds()) {
+      // A key that has joined another cluster may still be in a retired cluster's chain.
+      for (Member member : ledger.listMembers(clusterId)) {
+        peers.computeIfPresent(
+            member.identityKey(),
+            (_, peer) -> isRetired(peer.clusterId()) ? new Peer(clusterId, member) : peer);
+      }
+    }
     discovered.values().removeIf(this::isSuperseded);
     for (Configuration configuration : discovered.values()) {
       addVoters(peers, configuration);
@@ -334,7 +342,11 @@ public final class PeerDirectory implements ChainListener {
     if (chain != null && !excludedClusterIds.contains(chain.getClusterId())) {
       return chain.getConfiguration().epoch() >= configuration.epoch();
     }
-    ClusterState cluster = ledger.findCluster(configuration.clusterId());
+    return isRetired(configuration.clusterId());
+  }
+
+  private boolean isRetired(int clusterId) {
+    ClusterState cluster = ledger.findCluster(clusterId);
     return cluster != null && cluster.getStatus() == ClusterStatus.RETIRED;
   }
 

@@ -6,6 +6,7 @@ import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ForwardingListener;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.NetworkListener;
+import io.kestrel.core.runtime.TokenBucket;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.DecodeException;
@@ -13,6 +14,7 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +39,9 @@ public final class CompactProposalNetwork implements Network {
   private static final long MISSING_REQUEST_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private static final byte[] WHOLE_PROPOSAL_QUERY = {};
+
+  /** Over 150,000 transfers a second. A voter repeats a request that its receiver has dropped. */
+  private static final long MAX_BUNDLE_BYTES_PER_SECOND = 32 << 20;
 
   private final Network network;
   private final Scheduler scheduler;
@@ -117,12 +122,18 @@ public final class CompactProposalNetwork implements Network {
   private final class Receiver extends ForwardingListener {
     private final Map<PublicKey, IncompleteProposal> incompleteBySender = new LinkedHashMap<>();
 
+    private final Map<PublicKey, TokenBucket> budgetByPeer = new HashMap<>();
+
     Receiver(NetworkListener listener) {
       super(listener);
     }
 
     @Override
     public void onMessage(PublicKey peer, Topic topic, byte[] message) {
+      if (topic == Topic.REQUESTS && isLocalPeer(peer) && !tryChargeBundle(peer, message)) {
+        diagnostics.countEvent("peer_bundle_over_budget");
+        return;
+      }
       if (topic != Topic.COMPACT_PROPOSALS) {
         super.onMessage(peer, topic, message);
       }
@@ -136,6 +147,18 @@ public final class CompactProposalNetwork implements Network {
       } catch (DecodeException _) {
         diagnostics.countEvent("compact_message_invalid");
       }
+    }
+
+    /**
+     * The cache and the pool each decode a bundle on the replica thread, before any other limit.
+     */
+    private boolean tryChargeBundle(PublicKey peer, byte[] message) {
+      if (!budgetByPeer.containsKey(peer)) {
+        budgetByPeer.keySet().removeIf(known -> !isLocalPeer(known));
+      }
+      return budgetByPeer
+          .computeIfAbsent(peer, _ -> new TokenBucket(scheduler, MAX_BUNDLE_BYTES_PER_SECOND))
+          .tryAcquire(message.length);
     }
 
     private void onCompactMessage(PublicKey peer, byte[] message) {

@@ -4,6 +4,7 @@ import io.kestrel.consensus.LeaderTimeouts;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.merge.MergePlan;
 import io.kestrel.core.pool.RequestPool;
+import io.kestrel.core.pool.StateCapacity;
 import io.kestrel.core.proposal.BatchBuilder;
 import io.kestrel.core.proposal.EpochChangeRules;
 import io.kestrel.core.proposal.LeaderObserver;
@@ -36,6 +37,7 @@ public final class LeaderMonitor implements LeaderObserver {
 
   private final BatchBuilder builder;
   private final RequestPool requests;
+  private final StateCapacity stateCapacity;
   private final EpochChangeRules epochChanges;
   private final ReplicaSettings settings;
   private final Scheduler scheduler;
@@ -58,11 +60,13 @@ public final class LeaderMonitor implements LeaderObserver {
   public LeaderMonitor(
       BatchBuilder builder,
       RequestPool requests,
+      StateCapacity stateCapacity,
       EpochChangeRules epochChanges,
       ReplicaSettings settings,
       Scheduler scheduler) {
     this.builder = builder;
     this.requests = requests;
+    this.stateCapacity = stateCapacity;
     this.epochChanges = epochChanges;
     this.settings = settings;
     this.scheduler = scheduler;
@@ -70,6 +74,7 @@ public final class LeaderMonitor implements LeaderObserver {
 
   @Override
   public void onLeaderChanged() {
+    stateCapacity.onLeaderChanged();
     leaderStartNanos = scheduler.getMonotonicNanos();
     sampleCount = 0;
     slowSampleCount = 0;
@@ -104,6 +109,9 @@ public final class LeaderMonitor implements LeaderObserver {
     }
     if (requests.takeWindowViolation()) {
       return "it ignores the back-pressure windows";
+    }
+    if (stateCapacity.takeCensorship()) {
+      return "its limit on the state drops a command that fits this replica's heap";
     }
     if (isPersistentlySlow(
         Math.max(Math.min(recordNanos, urgentSinceNanos), lastBatchNanos), timeouts)) {

@@ -253,6 +253,7 @@ public final class ControlRecordPool implements ChainListener {
     // A liar can have any cluster certify a nonce, but only the own chain's allows voting.
     if (chain.getClusterId() == chains.getOwnClusterId()) {
       if (!payload.commands().isEmpty()) {
+        stateCapacity.addCertified(payload);
         slots.addCertified(payload.commands(), chain.getHeight(), chains.getChainTimeMillis());
         commands.removeIf(command -> slots.isCertified(CommandSlots.decodeSlot(command)));
       }

@@ -77,6 +77,9 @@ public final class PendingRequest extends RequestCheck {
   /** Set by {@link DeadlineGate}; {@link Long#MAX_VALUE} while that defers the request. */
   long deadlineReleaseNanos;
 
+  /** Set by {@link ReadBudget}; negative until then. */
+  int oldKeyCount = -1;
+
   private @Nullable RequestDeadlines deadlines;
 
   PendingRequest(

@@ -71,6 +71,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   private final BankThrottle throttle;
   private final PoolCapacity capacity;
   private final DeadlineGate deadlineGate;
+  private final ReadBudget readBudget;
   private final MajorityClock majorityClock;
   private Runnable changeListener = () -> {};
   private long nextPurgeNanos = Long.MIN_VALUE;
@@ -112,6 +113,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     this.capacity = new PoolCapacity(table, recentIds, overdueRequests, throttle);
     this.deadlineGate = new DeadlineGate(chains, executor, majorityClock, router, scheduler);
     this.majorityClock = majorityClock;
+    this.readBudget = new ReadBudget(executor.getLedger(), scheduler);
     checker.addListener(this::onChecked);
   }
 
@@ -177,6 +179,10 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     PublicKey leader = router.findLeader();
     boolean fromLeader = sender.equals(leader);
     for (Request request : bundle.requests()) {
+      if (request.getHeader().expiryMillis() < chains.getChainTimeMillis()) {
+        // The look-up of a replayed old request would use the reads of its bank.
+        continue;
+      }
       PendingRequest pending = null;
       if (capacity.admitsFromPeer(peer, request) && !checker.isBacklogged(sender, request)) {
         pending =
@@ -277,6 +283,11 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     return deadlineGate.createProposalCheck(payload.requests(), table);
   }
 
+  /** Returns whether {@code payload} is within the limits on returns, which 0.4.0 did not have. */
+  public boolean admitsReturns(Payload payload) {
+    return !executor.getLedger().getRules().limitsReturns() || ReadBudget.admitsReturns(payload);
+  }
+
   /** Records that this replica is about to vote for the batch at {@code height}. */
   public void recordProposal(long height) {
     majorityClock.recordProposal(height);
@@ -299,6 +310,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     List<MarkedRequest> selected = new ArrayList<>();
     BatchMarker marker = createBatchMarker();
     BankThrottle.Usage usage = new BankThrottle.Usage();
+    ReadBudget.Selection reads = readBudget.startSelection();
     ToLongFunction<PendingRequest> deadlineRelease =
         deadlineGate.createReleaseCheck(/* following= */ false);
     for (PendingRequest pending : table.getAll()) {
@@ -313,6 +325,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
       if (isProposable(pending)
           && usage.getBankBytes(bankId) < maxBytes * 3L / 4
           && throttle.admitsBank(bankId, usage)
+          && reads.admitsRequest(pending)
           && deadlineRelease.applyAsLong(pending) != Long.MAX_VALUE
           && !isSignerUnauthorized(pending)
           && marker.acceptsFormat(pending.request)
@@ -323,6 +336,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
           selected.add(marked);
           Stage.BATCH_WAIT.recordDuration(diagnostics, nowNanos - pending.arrivalNanos);
           usage.addRequest(pending.request);
+          reads.addRequest(pending);
         }
       }
     }
@@ -346,7 +360,9 @@ public final class RequestPool implements ChainListener, ExecutionListener {
         long dueNanos =
             Math.max(
                 pending.arrivalNanos, throttle.getReleaseNanos(pending.getBankId(), following));
+
         if (dueNanos < oldestNanos && isAwaitingBatch(pending) && !isExpired(pending)) {
+          dueNanos = Math.max(dueNanos, readBudget.getReleaseNanos(pending, following));
           dueNanos = Math.max(dueNanos, deadlineRelease.applyAsLong(pending));
           oldestNanos = Math.min(oldestNanos, dueNanos);
         }
@@ -387,6 +403,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   public void onBatchAppended(Chain chain, CertifiedBatch batch, Payload payload) {
     if (chain.getClusterId() == chains.getOwnClusterId()) {
       majorityClock.recordOwnBatch(chain.getLastLink());
+      readBudget.addCertified(payload);
       if (payload.nextConfiguration() != null) {
         // A removed voter's clients resend ordered requests, which only a check here answers.
         deferredChecks.suspendDeferral();
@@ -529,7 +546,15 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     }
     while (!pending.listeners.isEmpty()) {
       SubmissionListener listener = pending.listeners.removeLast();
-      if (valid) {
+      if (valid && needsTooManyReads(pending) && hasNewTransfer(pending)) {
+        listener.onRefused(
+            Refusal.create(
+                RefusalCode.QUOTA_EXCEEDED,
+                "the request has recordedKeyCount=%d with its UETR links, expected at most %d;"
+                    + " split it",
+                readBudget.countOldKeys(pending),
+                ReadBudget.MAX_REQUEST_OLD_KEY_COUNT));
+      } else if (valid) {
         listener.onAccepted(findExecutedKeys(pending));
       } else if (returnMismatch != null && pending.isBlockedByHistoryGap()) {
         listener.onRefused(
@@ -574,8 +599,14 @@ public final class RequestPool implements ChainListener, ExecutionListener {
             || (pending.getState() == RequestCheck.State.VALID && !hasNewTransfer(pending)));
   }
 
-  private static boolean isProposable(PendingRequest pending) {
-    return pending.getState() == RequestCheck.State.VALID && pending.isLookupComplete();
+  private boolean isProposable(PendingRequest pending) {
+    return pending.getState() == RequestCheck.State.VALID
+        && pending.isLookupComplete()
+        && !needsTooManyReads(pending);
+  }
+
+  private boolean needsTooManyReads(PendingRequest pending) {
+    return readBudget.countOldKeys(pending) > ReadBudget.MAX_REQUEST_OLD_KEY_COUNT;
   }
 
   private boolean isAwaitingBatch(PendingRequest pending) {

@@ -37,13 +37,18 @@ public final class StateCapacity {
   /** Ends the reservation of a command that the pool has dropped. */
   private static final long RESERVATION_NANOS = TimeUnit.SECONDS.toNanos(20);
 
-  private record Reservation(Scope scope, long growthBytes, long endNanos) {}
+  /** What reservations and other regions' commands may add before a batch executes. */
+  private static final long CONCURRENT_GROWTH_BYTES = 32 << 20;
+
+  private record Reservation(Scope scope, long growthBytes, long endNanos, long leaderCount) {}
 
   private final Ledger ledger;
   private final StateSize size;
   private final Scheduler scheduler;
   private final long maxStateBytes;
   private final Map<Hash, Reservation> reservations = new LinkedHashMap<>();
+  private long leaderCount;
+  private boolean isCommandCensored;
 
   public StateCapacity(Ledger ledger, Scheduler scheduler, long maxHeapBytes) {
     this.ledger = ledger;
@@ -67,10 +72,14 @@ public final class StateCapacity {
   void reserveGrowth(Command command) {
     long growthBytes = size.estimateGrowthBytes(command);
     if (growthBytes > 0) {
-      reservations.put(
+      removeEndedReservations();
+      reservations.putIfAbsent(
           command.computeHash(),
           new Reservation(
-              command.scope(), growthBytes, scheduler.getMonotonicNanos() + RESERVATION_NANOS));
+              command.scope(),
+              growthBytes,
+              scheduler.getMonotonicNanos() + RESERVATION_NANOS,
+              leaderCount));
     }
   }
 
@@ -88,27 +97,67 @@ public final class StateCapacity {
             .formatted(stateBytes, maxStateBytes, computeRequiredHeapBytes(stateBytes) >> 20);
   }
 
-  /** Returns {@link Payload#maxStateBytes} for this replica's batch with {@code commands}. */
+  /**
+   * Returns {@link Payload#maxStateBytes} for this replica's batch with {@code commands}. It is no
+   * higher than they need, so that voters with smaller heaps accept it.
+   */
   public long selectBatchLimit(List<EncodedCommand> commands) {
-    return ledger.getRules().limitsStateSize()
-            && decodeCommands(commands).anyMatch(command -> size.estimateGrowthBytes(command) > 0)
-        ? getBatchLimit()
-        : Payload.NO_STATE_LIMIT;
+    long growthBytes = sumGrowthBytes(commands);
+    if (!ledger.getRules().limitsStateSize() || growthBytes == 0) {
+      return Payload.NO_STATE_LIMIT;
+    }
+    long stateBytes = size.estimateBytes() + growthBytes;
+    return stateBytes <= DEFAULT_MAX_STATE_BYTES || hasFailedAttempt(commands)
+        ? DEFAULT_MAX_STATE_BYTES
+        : Math.min(stateBytes + CONCURRENT_GROWTH_BYTES, getBatchLimit());
   }
 
   /**
-   * Returns whether this replica votes for the limit of {@code payload}. A lower one than its own
-   * must leave room for the commands, or a leader could censor them. So all accept the largest
-   * heap's.
+   * Returns whether this replica votes for the limit of {@code payload}, which must not let its
+   * commands exceed this heap. Every voter accepts the default limit, so unequal heaps halt
+   * nothing.
    */
   public boolean acceptsBatchLimit(Payload payload) {
-    if (payload.maxStateBytes() == Payload.NO_STATE_LIMIT) {
-      return true;
+    if (!ledger.getRules().limitsStateSize()) {
+      return payload.maxStateBytes() == Payload.NO_STATE_LIMIT;
     }
-    long growthBytes =
-        decodeCommands(payload.commands()).mapToLong(size::estimateGrowthBytes).sum();
-    return ledger.getRules().limitsStateSize()
-        && payload.maxStateBytes() >= Math.min(getBatchLimit(), size.estimateBytes() + growthBytes);
+    return payload.maxStateBytes() >= DEFAULT_MAX_STATE_BYTES
+        && (payload.maxStateBytes() <= getBatchLimit() || sumGrowthBytes(payload.commands()) == 0);
+  }
+
+  /** Notes an own batch whose limit drops commands that this replica would have ordered. */
+  void addCertified(Payload payload) {
+    long stateBytes = size.estimateBytes() + sumGrowthBytes(payload.commands());
+    isCommandCensored |=
+        payload.maxStateBytes() < stateBytes
+            && stateBytes <= getBatchLimit()
+            && !hasFailedAttempt(payload.commands());
+  }
+
+  /** Returns whether the leader's limit has dropped a command since the last true result. */
+  public boolean takeCensorship() {
+    boolean wasCensored = isCommandCensored;
+    isCommandCensored = false;
+    return wasCensored;
+  }
+
+  public void onLeaderChanged() {
+    isCommandCensored = false;
+    leaderCount++;
+  }
+
+  /**
+   * Returns whether one of {@code commands} has outlasted a leader. The voters' heaps may differ,
+   * so it gets the default limit, and costs no further view until its reservation ends.
+   */
+  private boolean hasFailedAttempt(List<EncodedCommand> commands) {
+    return decodeCommands(commands)
+        .map(command -> reservations.get(command.computeHash()))
+        .anyMatch(reservation -> reservation != null && reservation.leaderCount() < leaderCount);
+  }
+
+  private long sumGrowthBytes(List<EncodedCommand> commands) {
+    return decodeCommands(commands).mapToLong(size::estimateGrowthBytes).sum();
   }
 
   /** Returns whether execution would now drop {@code command} from a batch of this replica. */
@@ -126,11 +175,15 @@ public final class StateCapacity {
   }
 
   private long sumOtherReservations(Hash commandHash) {
-    reservations.entrySet().removeIf(entry -> hasEnded(entry.getKey(), entry.getValue()));
+    removeEndedReservations();
     return reservations.entrySet().stream()
         .filter(entry -> !entry.getKey().equals(commandHash))
         .mapToLong(entry -> entry.getValue().growthBytes())
         .sum();
+  }
+
+  private void removeEndedReservations() {
+    reservations.entrySet().removeIf(entry -> hasEnded(entry.getKey(), entry.getValue()));
   }
 
   /** Under rules version 1, the state has no hashes, and only one command of a scope can wait. */

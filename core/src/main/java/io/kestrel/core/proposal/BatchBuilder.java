@@ -20,6 +20,7 @@ import io.kestrel.core.runtime.Stage;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.BatchHeader;
+import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.batch.MergeFields;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.crypto.Hash;
@@ -211,15 +212,17 @@ public final class BatchBuilder {
     boolean relayedOnly = protocol.hasCoordinator() && !isAcceptingCuts(chain, plan);
     int commandBytes =
         control.commands().stream().mapToInt(command -> command.bytes().length).sum();
+    List<EncodedCommand> commands =
+        control.commands().stream()
+            .filter(command -> controlRecords.meetsPreconditions(command, timestampMillis))
+            .toList();
     Payload payload =
         new Payload(
             requestsDeferred
                 ? List.of()
                 : requests.selectRequests(
                     timestampMillis, MAX_RECORD_BYTES - commandBytes, relayedOnly),
-            control.commands().stream()
-                .filter(command -> controlRecords.meetsPreconditions(command, timestampMillis))
-                .toList(),
+            commands,
             control.complaints(),
             control.nonces(),
             next,
@@ -227,7 +230,7 @@ public final class BatchBuilder {
             epochEnd.proofs(),
             !executor.hasTermHistory(),
             executor.hasTermHistory() && isBarrierDue(chain),
-            controlRecords.getStateCapacity().selectBatchLimit(control.commands()));
+            controlRecords.getStateCapacity().selectBatchLimit(commands));
     Batch batch =
         Batch.create(
             payload.toBytes(),

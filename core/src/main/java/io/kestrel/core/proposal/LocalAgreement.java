@@ -293,6 +293,8 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
 
   @Override
   public @Nullable Batch buildBatch() {
+    // The engine asks a new leader for its first batch before the next step.
+    recordLeader(directory.getIdentityKey());
     return isBatchDue(getOwnChain()) ? builder.buildBatch(getOwnChain()) : null;
   }
 
@@ -430,12 +432,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     validation.resume();
     storage.resume();
     PublicKey leader = engine.getStatus().leader();
-    if (!leader.equals(lastLeader)) {
-      lastLeader = leader;
-      leaderHeight = 0;
-      leaderObserver.onLeaderChanged();
-      requests.onLeaderChanged();
-    }
+    recordLeader(leader);
     boolean wasRequestUnproposable = requestUnproposable;
     requestUnproposable = false;
     if (!leader.equals(directory.getIdentityKey())) {
@@ -446,6 +443,15 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
       engine.handOverLeadership();
     } else if (!tipChanged && isBatchDue(chain)) {
       engine.onBatchDue();
+    }
+  }
+
+  private void recordLeader(PublicKey leader) {
+    if (!leader.equals(lastLeader)) {
+      lastLeader = leader;
+      leaderHeight = 0;
+      leaderObserver.onLeaderChanged();
+      requests.onLeaderChanged();
     }
   }
 

@@ -117,6 +117,7 @@ public final class ProposalValidator {
       RequestHeader request = marked.request().getHeader();
       require(request.expiryMillis() >= header.timestampMillis(), "%s has expired", request);
     }
+    require(requests.admitsReturns(payload), "a request or a bank has too many returns");
     RequestValidation ownCheck = new RequestValidation(requests, coverage, payload, leader);
     // The requests come first, so that an attestation waits for no import.
     return checkInOrder(

@@ -61,6 +61,16 @@ public interface TransferIdIndex {
    * @param onFinished runs later, exactly once. After a timeout, some elements are still
    *     unresolved.
    */
+  default void resolvePositions(
+      List<TransferKey> keys, long[] positions, BooleanSupplier isNeeded, Runnable onFinished) {
+    resolvePositions(keys.getFirst().bankId(), keys, positions, isNeeded, onFinished);
+  }
+
+  /** Does the same for any keys. Only look-ups with the same {@code queueId} delay each other. */
   void resolvePositions(
-      List<TransferKey> keys, long[] positions, BooleanSupplier isNeeded, Runnable onFinished);
+      int queueId,
+      List<TransferKey> keys,
+      long[] positions,
+      BooleanSupplier isNeeded,
+      Runnable onFinished);
 }

@@ -109,4 +109,9 @@ public record Rules(int version) {
   public boolean hasDeadlineVotes() {
     return version >= V5;
   }
+
+  /** Returns whether voters reject a proposal with too many returns of one request or bank. */
+  public boolean limitsReturns() {
+    return version >= V5;
+  }
 }

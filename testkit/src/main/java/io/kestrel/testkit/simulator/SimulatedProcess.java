@@ -31,6 +31,7 @@ public final class SimulatedProcess implements Scheduler, Workers {
   private final Deque<Runnable> runQueue = new ArrayDeque<>();
   private long meanTaskNanos;
   private boolean busy;
+  private long maxHeapBytes = Workers.super.getMaxHeapBytes();
   private long clockOffsetMillis;
   private boolean alive = true;
   private boolean paused;
@@ -177,5 +178,14 @@ public final class SimulatedProcess implements Scheduler, Workers {
     public void cancel() {
       task = null;
     }
+  }
+
+  void setMaxHeapBytes(long heapBytes) {
+    maxHeapBytes = heapBytes;
+  }
+
+  @Override
+  public long getMaxHeapBytes() {
+    return maxHeapBytes;
   }
 }

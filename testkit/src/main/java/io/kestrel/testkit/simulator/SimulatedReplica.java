@@ -27,6 +27,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -48,6 +49,7 @@ public final class SimulatedReplica {
   private @Nullable PinnedConfiguration pinnedConfiguration;
   private @Nullable Duration batchInterval;
   private ServerHooks hooks = ServerHooks.NONE;
+  private OptionalLong maxHeapBytes = OptionalLong.empty();
   private long clockOffsetMillis;
   private int diskDelayFactor = 1;
   private long extraSyncNanos;
@@ -118,6 +120,11 @@ public final class SimulatedReplica {
   /** Replaces the simulation's batch interval from this replica's next start on. */
   public void setBatchInterval(Duration interval) {
     batchInterval = interval;
+  }
+
+  /** Sets the heap that the next process reports. */
+  public void setMaxHeapBytes(long heapBytes) {
+    maxHeapBytes = OptionalLong.of(heapBytes);
   }
 
   public boolean isApiReachable() {
@@ -286,6 +293,7 @@ public final class SimulatedReplica {
     SimulatedProcess process =
         new SimulatedProcess(simulation.getEvents(), simulation.splitRandom(), this::onFailure);
     process.setClockOffsetMillis(clockOffsetMillis);
+    maxHeapBytes.ifPresent(process::setMaxHeapBytes);
     process.setMeanTaskNanos(meanTaskNanos);
     process.setArchiveDelayNanos(() -> simulation.getArchives().getDelay(clusterId).toNanos());
     process.setCheckCostFactor(simulation::getCheckCostFactor);

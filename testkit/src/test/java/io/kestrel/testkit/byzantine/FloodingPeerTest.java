@@ -9,6 +9,7 @@ import io.kestrel.consensus.message.VoteMessage;
 import io.kestrel.core.chain.VerificationBudgets;
 import io.kestrel.core.exchange.ExchangeMessage;
 import io.kestrel.core.pool.ControlMessage;
+import io.kestrel.core.pool.RequestBundle;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.ReplicaStorage;
@@ -23,8 +24,11 @@ import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.evidence.Phase;
 import io.kestrel.protocol.membership.VoterSignature;
+import io.kestrel.protocol.transfer.Request;
+import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.server.ServerHooks;
 import io.kestrel.testkit.simulator.CountingScheme;
 import io.kestrel.testkit.simulator.SimulatedReplica;
@@ -34,6 +38,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +105,24 @@ class FloodingPeerTest {
     floodTarget(Topic.REQUESTS, _ -> message, 1);
 
     assertThat(simulation.getLog().getCount("invalid_peer_message")).isLessThan(messageCount / 2);
+  }
+
+  @Test
+  void wellFormedBundlesStayWithinABudgetOfThePeer() {
+    List<Transfer> transfers =
+        Stream.generate(() -> simulation.getBanks().createTransfer(0)).limit(1_000).toList();
+    Request expired =
+        Request.create(0, 0, 0, 0, transfers, _ -> Signature.fromBytes(new byte[Signature.SIZE]));
+    byte[] message = new RequestBundle(List.of(expired), true, true).toBytes();
+    SimulatedReplica follower = simulation.getReplicas(0).get(2);
+
+    for (int count = 0; count < (64 << 20) / message.length; count++) {
+      liar.send(follower.getMember().identityKey(), Topic.REQUESTS, message);
+    }
+    simulation.runFor(Duration.ofMillis(500));
+
+    assertThat(simulation.getLog().getCount("peer_bundle_over_budget") * message.length)
+        .isGreaterThan(16 << 20);
   }
 
   @ParameterizedTest

@@ -17,10 +17,13 @@ import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.VoterSignature;
+import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.Request;
+import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.testkit.simulator.SimulatedBanks;
 import io.kestrel.testkit.simulator.SimulatedReplica;
@@ -35,6 +38,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -66,6 +70,8 @@ class InvalidProposalTest {
     REVOKED_KEY(NO_REJECTION),
     REQUEST_WITH_ONLY_DUPLICATES("has only duplicates"),
     TOO_MANY_NONCES("nonceCount="),
+    TOO_MANY_RETURNS_IN_A_REQUEST("too many returns"),
+    TOO_MANY_RETURNS_OF_A_BANK("too many returns"),
     MALFORMED_COMMANDS(NO_REJECTION),
     REPLAYED_REQUEST("has duplicate marks"),
     REQUEST_TWICE_IN_BATCH("has duplicate marks"),
@@ -182,6 +188,8 @@ class InvalidProposalTest {
         editor.complaints.addAll(Collections.nCopies(2, new Complaint(0, 1, signature)));
         editor.merge = new MergeFields(0, 0, 1, merge.acceptedCut(), merge.parentCut());
       }
+      case TOO_MANY_RETURNS_IN_A_REQUEST -> addReturns(editor, 17);
+      case TOO_MANY_RETURNS_OF_A_BANK -> IntStream.range(0, 5).forEach(_ -> addReturns(editor, 16));
       case TOO_MANY_NONCES -> editor.nonces.addAll(Collections.nCopies(5, new RestartNonce(1, 1)));
       case MALFORMED_COMMANDS ->
           editor.commands.addAll(
@@ -283,5 +291,22 @@ class InvalidProposalTest {
 
   private static ChainHeights createImports(long height) {
     return ChainHeights.create(new TreeMap<>(Map.of(1, height, 2, height)));
+  }
+
+  /** The count is checked before any signature or read. */
+  private void addReturns(BatchEditor editor, int returnCount) {
+    List<Transfer> returns =
+        Stream.generate(() -> simulation.getBanks().createTransfer(HOME_BANK))
+            .limit(returnCount)
+            .map(transfer -> transfer.withAction(new Action.Return(1, 1_000, 0, 0)))
+            .toList();
+    RequestHeader header =
+        simulation
+            .getBanks()
+            .createHeader(0, HOME_BANK, editor.timestampMillis + 1_000, returnCount);
+    editor.requests.add(
+        new MarkedRequest(
+            Request.create(header, returns, _ -> Signature.fromBytes(new byte[Signature.SIZE])),
+            new BitSet()));
   }
 }

@@ -125,6 +125,25 @@ public final class ChainHarness {
     return createChild(parent, imports, merge, payload);
   }
 
+  static Batch replaceTimestamp(Batch batch, long timestampMillis) {
+    BatchHeader header = batch.getHeader();
+    return Batch.create(
+        batch.decodePayload().toBytes(),
+        payloadHash ->
+            new BatchHeader(
+                header.networkId(),
+                header.clusterId(),
+                header.epoch(),
+                header.configurationHash(),
+                header.height(),
+                header.parentHash(),
+                timestampMillis,
+                payloadHash,
+                header.nextConfigurationHash(),
+                header.imports(),
+                header.merge()));
+  }
+
   public static Batch createChild(
       BatchHeader parent, ChainHeights imports, MergeFields merge, Payload payload) {
     return Batch.create(

@@ -20,10 +20,12 @@ import io.kestrel.core.runtime.NetworkListener;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.runtime.Workers.Pool;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.core.verification.CheckerSelection;
 import io.kestrel.core.verification.ClusterCoverage;
 import io.kestrel.core.verification.RequestChecker;
+import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
@@ -187,6 +189,16 @@ class RequestPoolTest {
         .containsExactly(
             new MarkedRequest(first, BitSet.valueOf(new long[] {0b101})),
             new MarkedRequest(sameIdOfOtherBank, new BitSet()));
+  }
+
+  @Test
+  void checksNoExpiredRequestOfAPeer() {
+    Batch next = harness.createBatch(0, ChainHeights.EMPTY, 0, Payload.EMPTY);
+    harness.appendBatch(ChainHarness.replaceTimestamp(next, EXPIRY_MILLIS + 1));
+
+    receiveFromPeer(createRequest(BANK, 1));
+
+    assertThat(pool.measureQueueDepths()).containsEntry("pool_requests", 0L);
   }
 
   @Test
@@ -563,7 +575,11 @@ class RequestPoolTest {
 
     @Override
     public void resolvePositions(
-        List<TransferKey> keys, long[] positions, BooleanSupplier isNeeded, Runnable onFinished) {
+        int queueId,
+        List<TransferKey> keys,
+        long[] positions,
+        BooleanSupplier isNeeded,
+        Runnable onFinished) {
       throw new AssertionError("the index has a gap");
     }
   }

@@ -41,7 +41,7 @@ class StateCapacityTest {
 
   /** One command of 8 full operations exceeds the default limit by itself. */
   @Test
-  void votesForALowerBatchLimitOnlyIfTheCommandsFitIt() {
+  void votesForNoBatchLimitAboveItsOwn() {
     Ledger ledger =
         new Ledger(ChainHarness.createGenesis(1), FastSignatureScheme.INSTANCE, (_, _, _) -> {});
     SimulatedProcess process =
@@ -49,10 +49,10 @@ class StateCapacityTest {
     StateCapacity small = new StateCapacity(ledger, process, /* maxHeapBytes= */ 0);
     StateCapacity large = new StateCapacity(ledger, process, /* maxHeapBytes= */ 8L << 30);
 
-    assertThat(large.acceptsBatchLimit(createPayload(small, 7))).isTrue();
-    assertThat(large.acceptsBatchLimit(createPayload(small, 8))).isFalse();
-    assertThat(small.acceptsBatchLimit(createPayload(small, 8))).isTrue();
-    assertThat(small.acceptsBatchLimit(createPayload(large, 8))).isTrue();
+    assertThat(small.acceptsBatchLimit(createPayload(large, 7))).isTrue();
+    assertThat(small.acceptsBatchLimit(createPayload(large, 8))).isFalse();
+    assertThat(large.acceptsBatchLimit(createPayload(large, 8))).isTrue();
+    assertThat(large.acceptsBatchLimit(createPayload(small, 8))).isTrue();
   }
 
   private static Payload createPayload(StateCapacity leader, int operationCount) {

@@ -273,6 +273,7 @@ public record SettlementLookups(
           positions -> {
             if (TransferIdIndex.hasUnresolved(positions)) {
               index.resolvePositions(
+                  getQueueId(),
                   keys,
                   positions,
                   call::isOpen,
@@ -281,6 +282,14 @@ public record SettlementLookups(
               finish.accept(positions);
             }
           });
+    }
+
+    /** The keys are of other banks or of none, so the caller has a queue apart from all banks'. */
+    private int getQueueId() {
+      return permissions.banks().keySet().stream()
+          .min(Integer::compare)
+          .map(bankId -> ~bankId)
+          .orElse(Integer.MIN_VALUE);
     }
 
     private static void requireIndexed(boolean isIndexed) {

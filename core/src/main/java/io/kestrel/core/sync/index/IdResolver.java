@@ -109,8 +109,11 @@ public final class IdResolver implements TransferIdIndex {
 
   @Override
   public void resolvePositions(
-      List<TransferKey> keys, long[] positions, BooleanSupplier isNeeded, Runnable onFinished) {
-    int bankId = keys.getFirst().bankId();
+      int bankId,
+      List<TransferKey> keys,
+      long[] positions,
+      BooleanSupplier isNeeded,
+      Runnable onFinished) {
     BankQueue bank = queuesByBankId.get(bankId);
     if (bank == null) {
       bank = new BankQueue(bankId, getNowNanos());

@@ -1,0 +1,131 @@
+package io.kestrel.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.core.sync.message.SyncResponse;
+import io.kestrel.core.verification.CheckCost;
+import io.kestrel.protocol.entry.Returns;
+import io.kestrel.protocol.transfer.Transfer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** One bank causes many reads, while the quorum needs two voters whose ID runs are remote. */
+class ReadBudgetTest extends MembershipScenario {
+  private static final int BANK_ID = 0;
+  private static final int OTHER_BANK_ID = 1;
+  private static final int OLD_PAYMENT_COUNT = 4_096;
+  private static final long BLOCK_READ_NANOS = 250_000;
+
+  private long idCount;
+
+  @Test
+  void repeatedOldIdsReplaceNoLeader() {
+    startNetwork(4);
+    List<Transfer> payments =
+        Stream.generate(this::createPayment).limit(OLD_PAYMENT_COUNT).toList();
+    List<SimulatedReplica> followers = listFollowers(FRANKFURT);
+    followers.getFirst().kill();
+    submitInRequests(payments);
+    simulation.runFor(LONG_OUTAGE);
+    interceptor.setRule(SyncInterceptor.dropOldEntries(ReadBudgetTest::delayBlocks));
+    followers.getFirst().start();
+    waitUntilVoting(followers.getFirst());
+    followers.get(1).kill();
+    SimulatedReplica joiner = replaceMember(followers.get(1));
+    waitUntilVoting(joiner);
+    simulation.runFor(TIME_TO_VOTE);
+    simulation.getBanks().stopTraffic();
+    SimulatedReplica leader = getLeader(FRANKFURT);
+    simulation.getVoters(FRANKFURT).stream()
+        .filter(voter -> !voter.equals(leader) && getSyncStatus(voter).missingEntryCount() == 0)
+        .forEach(SimulatedReplica::kill);
+    simulation.runFor(Duration.ofSeconds(3));
+    long viewChangeCount = getEventCount("view_changed");
+    long blockRequestCount = getEventCount("id_blocks_requested");
+    long expectedSize = simulation.getNewestLedger().getSize();
+
+    FrameClient client = new FrameClient(simulation, leader).authenticateBank(BANK_ID);
+    for (int start = 0; start < payments.size(); start += 128) {
+      List<Transfer> transfers = new ArrayList<>(payments.subList(start, start + 128));
+      transfers.add(createPayment());
+      client.submit(BANK_ID, transfers);
+      expectedSize++;
+    }
+    simulation.runFor(Duration.ofSeconds(6));
+
+    assertThat(getEventCount("id_blocks_requested")).isGreaterThan(blockRequestCount);
+    assertThat(getEventCount("view_changed")).isEqualTo(viewChangeCount);
+    assertThat(simulation.getNewestLedger().getSize()).isGreaterThanOrEqualTo(expectedSize);
+  }
+
+  @Test
+  void returnsBeyondTheBudgetWaitForLaterBatchesAndReplaceNoLeader() {
+    startNetwork(4);
+    simulation.getBanks().stopTraffic();
+    TransferReceipt original = submitUntilSaved(BANK_ID, createPayment());
+    List<Integer> returnCounts = new ArrayList<>();
+    getLeader(FRANKFURT)
+        .getReplica()
+        .addChainListener(
+            (_, _, payload) ->
+                returnCounts.add(
+                    payload.requests().stream()
+                        .mapToInt(marked -> CheckCost.countReturns(marked.request()))
+                        .sum()));
+
+    FrameClient client =
+        new FrameClient(simulation, listFollowers(FRANKFURT).getFirst())
+            .authenticateBank(OTHER_BANK_ID);
+    for (int count = 0; count < 64; count++) {
+      client.submit(
+          OTHER_BANK_ID,
+          Stream.generate(() -> createReturn(original)).limit(CheckCost.MAX_RETURN_COUNT).toList());
+    }
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(returnCounts).allMatch(count -> count <= 64);
+    assertThat(returnCounts.stream().mapToInt(count -> count).sum()).isEqualTo(1_024);
+    assertThat(getEventCount("view_changed")).isZero();
+  }
+
+  private static void delayBlocks(SyncInterceptor.Transmission transmission) {
+    transmission.deliverAfter(
+        transmission.getMessage() instanceof SyncResponse.RunBlocks response
+            ? response.blocks().size() * BLOCK_READ_NANOS
+            : 0);
+  }
+
+  private void submitInRequests(List<Transfer> payments) {
+    FrameClient client =
+        new FrameClient(simulation, getLeader(FRANKFURT)).authenticateBank(BANK_ID);
+    for (int start = 0; start < payments.size(); start += 512) {
+      client.submit(BANK_ID, payments.subList(start, start + 512));
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  private Transfer createPayment() {
+    Transfer payment =
+        new Transfer(new UUID(7, ++idCount), BANK_ID, OTHER_BANK_ID, 1, "EUR", new byte[0]);
+    simulation.getBanks().recordSigned(payment);
+    return payment;
+  }
+
+  private Transfer createReturn(TransferReceipt original) {
+    Transfer transfer =
+        Returns.createReturn(
+            new UUID(7, ++idCount),
+            1,
+            new byte[0],
+            original.getPosition(),
+            original.getEntry(),
+            null);
+    simulation.getBanks().recordSigned(transfer);
+    return transfer;
+  }
+}
