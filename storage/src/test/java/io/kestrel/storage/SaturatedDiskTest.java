@@ -77,7 +77,7 @@ class SaturatedDiskTest {
       assertThat(replayed).containsExactlyElementsOf(expected);
       assertThat(addresses.stream().map(log::read)).containsExactlyElementsOf(expected);
     }
-    assertThat(directory.listFiles(".log")).hasSizeGreaterThan(2);
+    assertThat(directory.listFiles(".log")).hasSizeBetween(3, 5);
   }
 
   @Test

@@ -20,6 +20,7 @@ class HeapLimiterTest {
   private static final int LIVE_ARRAY_COUNT = 96;
 
   private static final int TOTAL_ARRAY_COUNT = 3_000;
+  private static final long MAX_PEAK_BYTES = 512L << 20;
 
   @Test
   @Timeout(120)
@@ -34,7 +35,7 @@ class HeapLimiterTest {
 
     assertThat(process.waitFor()).as("%s", output).isZero();
     assertThat(Long.parseLong(output.getLast()))
-        .isLessThan(HeapLimiter.MIN_LIMIT_BYTES + 2L * LIVE_ARRAY_COUNT * ARRAY_BYTES);
+        .isBetween(HeapLimiter.MIN_LIMIT_BYTES, MAX_PEAK_BYTES);
   }
 
   /** Promotes garbage, and prints the old generation's peak. Waits for each due collection. */

@@ -72,7 +72,9 @@ final class BalanceCheck {
                   ? result
                   : isCovered ? ResultCode.RESERVED : ResultCode.INSUFFICIENT_FUNDS;
           case RETURN ->
-              result == ResultCode.OK && !isCovered ? ResultCode.INSUFFICIENT_FUNDS : result;
+              result != ResultCode.OK && result != ResultCode.INSUFFICIENT_FUNDS
+                  ? result // SettlementCheck has the other failures.
+                  : isCovered ? ResultCode.OK : ResultCode.INSUFFICIENT_FUNDS;
           default -> result; // SettlementCheck has these.
         };
     if (result != expected) {

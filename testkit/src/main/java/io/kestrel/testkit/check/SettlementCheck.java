@@ -20,6 +20,7 @@ final class SettlementCheck {
   private final LedgerTable ledger;
   private final ViolationList violations;
   private final BitSet endedRows = new BitSet();
+  private final BitSet rowsWithReturn = new BitSet();
   private final Map<Integer, Long> returnedAmountByRow = new HashMap<>();
 
   SettlementCheck(LedgerTable ledger, ViolationList violations) {
@@ -54,6 +55,11 @@ final class SettlementCheck {
         checkReservationEnd(row, ledger.getRelatedPosition(row));
       } else if (kind == TransferKind.RETURN && ledger.getResult(row) == ResultCode.OK) {
         checkReturn(row, ledger.getRelatedPosition(row));
+      } else if (kind == TransferKind.RETURN) {
+        checkFailedReturn(row, ledger.getRelatedPosition(row));
+      }
+      if (kind == TransferKind.RETURN) {
+        rowsWithReturn.set(ledger.getRelatedPosition(row));
       }
     }
   }
@@ -94,6 +100,19 @@ final class SettlementCheck {
           row,
           "returns more than its original paid");
     }
+  }
+
+  /** The runner returns only settled payments, between open accounts without limits. */
+  private void checkFailedReturn(int row, int originalRow) {
+    long total = returnedAmountByRow.getOrDefault(originalRow, 0L) + ledger.getTransfer(row).amount();
+    boolean hasCause =
+        switch (ledger.getResult(row)) {
+          case RETURN_EXCEEDS_ORIGINAL -> total > ledger.getTransfer(originalRow).amount();
+          case RETURN_CONFLICT -> rowsWithReturn.get(originalRow);
+          case INSUFFICIENT_FUNDS -> true; // BalanceCheck has the funds.
+          default -> false;
+        };
+    require(hasCause, row, "fails a valid return");
   }
 
   private boolean require(boolean condition, int row, String problem) {

@@ -6,6 +6,7 @@ import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.core.compact.CompactProposal;
 import io.kestrel.core.pool.RequestBundle;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.sync.message.SyncFrame;
 import io.kestrel.core.sync.message.SyncRequest;
@@ -94,24 +95,26 @@ class PeerMessageFuzzTest {
     SimulatedReplica target = simulation.getReplicas(0).getFirst();
 
     floodReplica(target, 4);
-    long firstBytes = estimateBytesWithoutLinks(target);
+    long maxGrowthBytes = RetainedSize.estimateBytes(target.getReplica()) / 2;
+    requestValidReadBarriers(target);
+    long busyBytes = RetainedSize.estimateBytes(target.getReplica());
     floodReplica(target, 16);
 
-    assertThat(estimateBytesWithoutLinks(target)).isLessThan(firstBytes * 3 / 2);
+    assertThat(RetainedSize.estimateBytes(target.getReplica()) - busyBytes)
+        .isLessThan(maxGrowthBytes);
+    assertThat(busyBytes).isLessThan(2 * maxGrowthBytes + (3L << 20));
   }
 
   /**
-   * A valid read barrier causes a batch, so the flood fills the 20 s for which executed links are
-   * retained. They have their own limit.
+   * Causes a batch in every interval, as current reads do, for longer than the 20 s for which
+   * executed links are retained. Some mutated barriers are valid too, and have the same effect.
    */
-  private static long estimateBytesWithoutLinks(SimulatedReplica replica)
-      throws IllegalAccessException {
-    long otherBytes =
-        RetainedSize.estimateBytes(
-            replica.getReplica(), type -> type.getSimpleName().equals("LinkArchive"));
-    assertThat(RetainedSize.estimateBytes(replica.getReplica()) - otherBytes)
-        .isBetween(1L, 3L << 20);
-    return otherBytes;
+  private void requestValidReadBarriers(SimulatedReplica target) {
+    byte[] request = new ByteWriter().writeLong(Long.MAX_VALUE).toByteArray();
+    for (int count = 0; count < 2_500; count++) {
+      liars.getFirst().send(target.getMember().identityKey(), Topic.READ_BARRIERS, request);
+      simulation.runFor(Duration.ofMillis(10));
+    }
   }
 
   private void createNetwork(long seed) {

@@ -7,6 +7,8 @@ import io.kestrel.protocol.transfer.TransferKind;
 import io.kestrel.testkit.history.LedgerTable;
 import io.kestrel.testkit.history.TransferFields;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class SettlementCheckTest {
   private final LedgerTable ledger = new LedgerTable(8);
@@ -33,6 +35,14 @@ class SettlementCheckTest {
     addEntry(TransferKind.RETURN, ResultCode.OK, 2, 60);
     addEntry(TransferKind.RETURN, ResultCode.OK, 2, 60);
     assertViolation("position=2 returns more than its original paid");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RETURN_EXCEEDS_ORIGINAL", "RETURN_CONFLICT", "INVALID_AMOUNT"})
+  void detectsAValidReturnThatFails(ResultCode result) {
+    addEntry(TransferKind.PAYMENT, ResultCode.OK, 1, 100);
+    addEntry(TransferKind.RETURN, result, 2, 60);
+    assertViolation("position=1 fails a valid return");
   }
 
   /** Adds an entry between the accounts 1 and 2, whose related position is 0. */

@@ -62,6 +62,7 @@ class CommandExpiryTest extends MembershipScenario {
     long sequence = simulation.getNewestLedger().findOperatorState(Scope.NETWORK).nextSequence();
     long expiryMillis =
         getLeader(FRANKFURT).getReplica().getStatus().ordering().chainTimeMillis() + 3_000;
+    long signedOffsetMillis = rulesVersion >= Rules.V4 ? clockOffsetMillis : 0;
     command =
         simulation
             .getKeys()
@@ -71,8 +72,8 @@ class CommandExpiryTest extends MembershipScenario {
                     Scope.NETWORK,
                     sequence,
                     1,
-                    expiryMillis - clockOffsetMillis,
-                    clockOffsetMillis,
+                    expiryMillis - signedOffsetMillis,
+                    signedOffsetMillis,
                     List.of(new WithdrawCommand(simulation.getGenesis().getNetworkId()))));
     operator = openOperator(FRANKFURT);
   }
@@ -173,8 +174,21 @@ class CommandExpiryTest extends MembershipScenario {
 
   @Test
   void commandOfARegionWithFastClocksExpiresOnTimeInOtherRegions() {
+    assertExpiryInOtherRegions(Rules.V4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Rules version 3 is released, and its results cannot change.",
+      withExceptions = AssertionFailedError.class)
+  void commandOfARegionWithFastClocksExpiresOnTimeUnderRulesVersion3() {
+    genesisRulesVersion = Rules.V3;
+    assertExpiryInOtherRegions(Rules.V3);
+  }
+
+  private void assertExpiryInOtherRegions(int rulesVersion) {
     clockOffsetMillis = Duration.ofHours(1).toMillis();
-    signCommand(Rules.V4);
+    signCommand(rulesVersion);
     simulation.runFor(TIME_TO_VOTE);
 
     var _ = openOperator(SINGAPORE).submitCommand(command);

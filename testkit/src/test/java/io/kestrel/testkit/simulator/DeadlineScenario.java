@@ -18,14 +18,14 @@ final class DeadlineScenario {
   private long maxLatencyMillis;
   private boolean isEveryTransferSaved = true;
 
-  DeadlineScenario(long seed) {
-    this(seed, Duration.ZERO, Duration.ofSeconds(3));
+  DeadlineScenario(long seed, boolean usesAcceptanceVotes) {
+    this(seed, usesAcceptanceVotes, Duration.ZERO, Duration.ofSeconds(3));
   }
 
-  DeadlineScenario(long seed, Duration idlePeriod, Duration warmUp) {
+  DeadlineScenario(long seed, boolean usesAcceptanceVotes, Duration idlePeriod, Duration warmUp) {
     simulation =
         new Simulation(SimulationSettings.create(seed, 4, 4, 4, 4, 4))
-            .setAcceptanceVotes(_ -> seed % 4 < 2)
+            .setAcceptanceVotes(_ -> usesAcceptanceVotes)
             .start();
     simulation.runFor(idlePeriod);
     submitTransfers(FRANKFURT, warmUp.plusMillis(37 * seed));

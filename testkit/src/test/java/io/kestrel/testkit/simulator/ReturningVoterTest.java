@@ -74,11 +74,26 @@ class ReturningVoterTest extends MembershipScenario {
 
   @Test
   void quorumAcceptsWritesWhileTwoOfItsThreeVotersHaveOverlappingGaps() {
+    assertWriteIsSavedWithOverlappingGaps(
+        () ->
+            interceptor.setRule(
+                SyncInterceptor.dropOldEntries(SyncInterceptor.Transmission::deliver)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only f running voters have the IDs of the shared gap",
+      withExceptions = AssertionError.class)
+  void quorumAcceptsWritesWhileTwoOfItsThreeVotersHaveOverlappingGapsAndGetNoEntries() {
+    assertWriteIsSavedWithOverlappingGaps(() -> interceptor.blockBackfill());
+  }
+
+  private void assertWriteIsSavedWithOverlappingGaps(Runnable backfillFault) {
     startNetwork(4);
     List<SimulatedReplica> followers = listFollowers(FRANKFURT);
     List<SimulatedDisk> oldDisks = followers.stream().map(voter -> voter.getDisk().copy()).toList();
     simulation.runFor(LONG_OUTAGE);
-    interceptor.setRule(SyncInterceptor.dropOldEntries(SyncInterceptor.Transmission::deliver));
+    backfillFault.run();
     for (int index = 0; index < 2; index++) {
       followers.get(index).restartOnDisk(oldDisks.get(index));
       waitUntilVoting(followers.get(index));
@@ -187,11 +202,44 @@ class ReturningVoterTest extends MembershipScenario {
   }
 
   @Test
+  void leaderWithAGapKeepsOrderingAfterAVoterIsKilledUnderTraffic() {
+    startNetwork(4, 4);
+    List<SimulatedReplica> followers = listFollowers(FRANKFURT);
+    createIndexGap(followers.get(0));
+    createIndexGap(followers.get(1));
+
+    followers.getLast().kill();
+    Transfer transfer = simulation.getBanks().createTransfer(BANK_ID);
+    var outcome = simulation.getBanks().submit(BANK_ID, transfer);
+    getLeader(FRANKFURT).getReplica().handOverLeadership();
+    runUntil(
+        "the leader is replaced",
+        () -> followers.stream().anyMatch(voter -> voter.equals(simulation.findLeader(FRANKFURT))));
+    simulation.runFor(Duration.ofMillis(500));
+
+    assertOtherRegionCommits();
+    assertThat(simulation.findLeader(FRANKFURT)).isIn(followers.subList(0, 2));
+    assertThat(outcome.getNow(null) instanceof Outcome.Saved).as("saved unchecked").isFalse();
+    followers.getLast().start();
+    waitUntilVoting(followers.getLast());
+    saveTransfer(FRANKFURT);
+    assertThat(simulation.await("the retry", simulation.getBanks().submit(BANK_ID, transfer), TIMEOUT))
+        .isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
   void voterThatWithholdsAttestationsFromTwoVotersWithGapsDelaysNoOtherRegion() {
     withholdAttestationsFromTwoVotersWithGaps(
         () ->
             interceptor.setRule(
                 SyncInterceptor.dropOldEntries(SyncInterceptor.Transmission::deliver)));
+
+    assertOtherRegionCommits();
+  }
+
+  @Test
+  void voterThatWithholdsAttestationsFromTwoVotersThatGetNoEntriesDelaysNoOtherRegion() {
+    withholdAttestationsFromTwoVotersWithGaps(() -> interceptor.blockBackfill());
 
     assertOtherRegionCommits();
   }

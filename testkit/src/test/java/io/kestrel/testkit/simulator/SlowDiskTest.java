@@ -63,6 +63,27 @@ class SlowDiskTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1_000, 2_000})
+  void quorumWithASlowDiskRefusesNoWriteInANetworkOfThreeRegions(int syncMillis) {
+    simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4)).start();
+    simulation.getBanks().startTraffic(5);
+    simulation.getReplicas(0).getLast().setSyncDuration(Duration.ofMillis(syncMillis));
+    simulation.runFor(Duration.ofSeconds(8));
+
+    simulation.findLeader(0).kill();
+    simulation.runFor(TIMEOUT);
+    simulation.getBanks().stopTraffic();
+    simulation.runUntil(
+        "every submission has an outcome",
+        () -> simulation.getBanks().getOpenSubmissionCount() == 0,
+        Duration.ofSeconds(30));
+
+    assertThat(simulation.getLog().getCounts())
+        .doesNotContainKeys("outcome_refused", "outcome_unknown");
+    assertThat(simulation.getLog().getCount("outcome_saved")).isGreaterThan(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 2_000})
   void quorumWithASlowDiskRefusesNoWrite(int syncMillis) {
     simulation = new Simulation(SimulationSettings.create(1, 4)).start();
     simulation.getBanks().startTraffic(5);
