@@ -104,7 +104,8 @@ final class SettlementCheck {
 
   /** The runner returns only settled payments, between open accounts without limits. */
   private void checkFailedReturn(int row, int originalRow) {
-    long total = returnedAmountByRow.getOrDefault(originalRow, 0L) + ledger.getTransfer(row).amount();
+    long total =
+        returnedAmountByRow.getOrDefault(originalRow, 0L) + ledger.getTransfer(row).amount();
     boolean hasCause =
         switch (ledger.getResult(row)) {
           case RETURN_EXCEEDS_ORIGINAL -> total > ledger.getTransfer(originalRow).amount();

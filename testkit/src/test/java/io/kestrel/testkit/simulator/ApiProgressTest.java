@@ -2,23 +2,23 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ConfirmProgress;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.ProgressStatement;
 import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.server.ServerHooks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import io.kestrel.protocol.batch.Payload;
-import io.kestrel.server.ServerHooks;
-import io.kestrel.core.runtime.Environment;
-import io.kestrel.core.runtime.Topic;
-import io.kestrel.core.store.ReplicaStorage;
 import org.junit.jupiter.api.Test;
 
 final class ApiProgressTest extends ApiScenario {

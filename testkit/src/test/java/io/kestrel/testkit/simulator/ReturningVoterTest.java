@@ -223,7 +223,8 @@ class ReturningVoterTest extends MembershipScenario {
     followers.getLast().start();
     waitUntilVoting(followers.getLast());
     saveTransfer(FRANKFURT);
-    assertThat(simulation.await("the retry", simulation.getBanks().submit(BANK_ID, transfer), TIMEOUT))
+    assertThat(
+            simulation.await("the retry", simulation.getBanks().submit(BANK_ID, transfer), TIMEOUT))
         .isInstanceOf(Outcome.Saved.class);
   }
 
