@@ -61,7 +61,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the client protocol from one replica's executed state. Used on the replica thread. */
 public final class ClientService implements SessionAcceptor, ExecutionListener {
@@ -85,8 +87,8 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
       EpochChangeRules epochChanges,
       TransferIdIndex idIndex,
       IndexCoverage coverage,
-      BooleanSupplier storesHistory,
-      BooleanSupplier clusterStoresHistory,
+      Supplier<@Nullable List<String>> awaitedMembers,
+      Predicate<String> clusterStoresHistory,
       Function<List<Integer>, BooleanSupplier> retirementPollFactory,
       RulesReport rulesReport) {}
 
@@ -186,7 +188,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
                 directory,
                 backend.evidence(),
                 backend.epochChanges(),
-                backend.storesHistory(),
+                backend.awaitedMembers(),
                 backend.clusterStoresHistory(),
                 backend.rulesReport(),
                 steps));

@@ -174,7 +174,7 @@ public final class StateSync implements ExecutionListener {
             storage,
             ledger,
             () -> isCompleteVoter(ledger.findMember(settings.clusterId(), identityKey)),
-            new DroppedPrefix(),
+            new ReadBacks(),
             workers);
     client = new SyncClient(environment);
     idResolver = new IdResolver(indexer, ledger, directory, client, environment);
@@ -248,6 +248,7 @@ public final class StateSync implements ExecutionListener {
             storage.proofs(),
             () -> new Confirmations(client, scheduler),
             archiveSync::holdsExpiredData,
+            archiveSync::awaitsOtherRegions,
             locator::getNewestConfiguration,
             new RemainingClusters(
                 locator::listTrustedClusterIds,
@@ -345,19 +346,20 @@ public final class StateSync implements ExecutionListener {
   }
 
   /**
-   * Returns whether this replica is a voter that lacks no entry and no proof, and has flushed all
-   * that a removed voter or a retired region had to keep. Otherwise it may start that flush.
+   * Returns the names of the removed members whose read-backs have not ended. Returns null unless
+   * this replica is a voter that lacks no entry and no proof, and has flushed all that a removed
+   * voter or a retired region had to keep; it may then start that flush.
    */
-  public boolean confirmStoredHistory() {
-    return storedHistory.confirmDepartures();
+  public @Nullable List<String> confirmStoredHistory() {
+    return storedHistory.confirmDepartures() ? storedHistory.listAwaitedMembers() : null;
   }
 
   /**
-   * Returns whether f + 1 voters of this replica's active cluster have just confirmed the same.
-   * Otherwise it asks them.
+   * Returns whether f + 1 voters of this replica's active cluster have just confirmed that flush,
+   * and the read-backs for {@code memberName} have ended here. Otherwise it asks them.
    */
-  public boolean confirmClusterHistory() {
-    return clusterHistory.confirmHistory();
+  public boolean confirmClusterHistory(String memberName) {
+    return clusterHistory.confirmHistory(memberName);
   }
 
   /**
@@ -489,20 +491,30 @@ public final class StateSync implements ExecutionListener {
         entryBackfill.getMissingPositions(), fetchedRunPositions, runMaintenance::isOverdue);
   }
 
-  private final class DroppedPrefix implements StoredHistory.DroppedPrefix {
+  private final class ReadBacks implements StoredHistory.ReadBacks {
     @Override
     public boolean isArchiveIntact() {
       return archiveSync.isArchiveIntact();
     }
 
     @Override
-    public boolean isReadBackComplete(long ledgerSize) {
-      return archiveSync.isReadBackComplete(ledgerSize);
+    public boolean isRecordedPrefixUnavailable(long ledgerSize) {
+      return archiveSync.isRecordedPrefixUnavailable(ledgerSize);
     }
 
     @Override
-    public boolean confirmDroppedPrefix() {
-      return archiveSync.confirmDroppedPrefix();
+    public boolean isReadBackComplete(PublicKey requester, long ledgerSize) {
+      return archiveSync.isReadBackComplete(requester, ledgerSize);
+    }
+
+    @Override
+    public boolean awaitsDiskReadBack(PublicKey requester) {
+      return archiveSync.awaitsDiskReadBack(requester);
+    }
+
+    @Override
+    public List<String> listAwaitedMembers() {
+      return archiveSync.listAwaitedMembers();
     }
   }
 

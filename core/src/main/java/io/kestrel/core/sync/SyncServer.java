@@ -190,7 +190,11 @@ final class SyncServer {
       case SyncRequest.GetSegmentRoots getRoots -> archiveSync.prepareRoots(getRoots);
       case SyncRequest.GetBalancePart getPart -> archiveSync.prepareBalancePart(getPart);
       case SyncRequest.ConfirmEpochStored(long epoch) -> {
-        SyncResponse response = storedHistory.confirmEpoch(epoch);
+        SyncResponse response = storedHistory.confirmEpoch(requester, epoch);
+        yield () -> response;
+      }
+      case SyncRequest.GetReadBackSize getSize -> {
+        SyncResponse response = archiveSync.reportReadBackSize(getSize);
         yield () -> response;
       }
       case SyncRequest.ConfirmRetired(int clusterId) -> {
@@ -198,7 +202,7 @@ final class SyncServer {
         yield () -> response;
       }
       case SyncRequest.ConfirmStored(long ledgerSize) -> {
-        SyncResponse response = storedHistory.confirmSize(ledgerSize);
+        SyncResponse response = storedHistory.confirmSize(requester, ledgerSize);
         yield () -> response;
       }
     };

@@ -212,6 +212,17 @@ final class SegmentFiles implements AutoCloseable {
     }
   }
 
+  /** Drops the cached index and pages of the sealed file with {@code position}, if any. */
+  void evictFile(long position) {
+    synchronized (getSegmentLock(position)) {
+      SegmentFile file = findFile(position);
+      if (file != null && file.writer() == null) {
+        sealedIndexes.remove(file);
+        directory.evictFromCache(file.getName());
+      }
+    }
+  }
+
   boolean holdsPosition(long position) {
     return findFile(position) != null;
   }

@@ -274,6 +274,7 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     for (long totalBytes = 0; totalBytes < maxBytes; position = layout.getBlockEnd(position)) {
       int revision = getRevision();
       long end = layout.getBlockEnd(position);
+      verifyCachedBlocks(position, end);
       boolean isWritten = end <= recentEntries.getWrittenSize();
       MerkleFrontier block = new MerkleFrontier();
       for (byte[] entry : readEntries(new PositionRange(position, end), Integer.MAX_VALUE)) {
@@ -478,6 +479,19 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
         pinnedNodes) {
       submitFlush();
       writeQueue.drain();
+    }
+  }
+
+  /** Reads from the disk what other reads of a block take from memory, so that damage shows. */
+  private void verifyCachedBlocks(long start, long end) {
+    if (start == layout.getSegmentStart(start)) {
+      files.evictFile(start);
+    }
+    long writtenEnd = Math.min(end, recentEntries.getWrittenSize());
+    for (long position = Math.max(start, recentEntries.getFirstPosition());
+        position < writtenEnd; ) {
+      List<StoredBlock> blocks = files.readBlocks(position, position + 1, 0);
+      position = blocks.isEmpty() ? writtenEnd : blocks.getLast().getEnd();
     }
   }
 

@@ -97,6 +97,7 @@ public final class CorruptSyncNetwork extends LyingNetwork {
       case SyncResponse.RunSignature(Signature signature) ->
           new SyncResponse.RunSignature(
               ByteReader.decode(flipBit(signature.toBytes()), Signature::decode));
+      case SyncResponse.ReadBackSize _ -> new SyncResponse.ReadBackSize(Long.MAX_VALUE);
       case SyncResponse.Stored _, SyncResponse.Unavailable _ -> new SyncResponse.Unavailable();
     };
   }

@@ -50,22 +50,22 @@ final class ArchiveMutations {
         new Mutation(
             "archive: a damaged one allows a retirement",
             "core.sync.history.StoredHistory",
-            "droppedPrefix.isArchiveIntact()",
+            "readBacks.isArchiveIntact()",
             "true",
             createFaultDetector("regionWithTheLastCopyIsNotRetiredBeforeTheRefill"),
             "retirement"),
         new Mutation(
             "archive: an unread one releases a retired region",
             "core.sync.history.StoredHistory",
-            "droppedPrefix.isReadBackComplete(ledgerSize)",
+            "readBacks.isReadBackComplete(requester, ledgerSize)",
             "true",
             Detector.create(
                 "simulator.ArchiveReleaseTest", "retiredRegionIsReleasedOnlyAfterAFullReadBack"),
             "read back"),
         new Mutation(
             "archive: an unread one releases a silent voter",
-            "core.sync.history.StoredHistory",
-            "droppedPrefix.confirmDroppedPrefix()",
+            "core.sync.archive.DepartureCheck",
+            "!departure.awaitsArchive()",
             "true",
             Detector.create(
                 "simulator.ArchiveReleaseTest", "silentVoterIsReleasedOnlyAfterAFullReadBack"),

@@ -157,6 +157,53 @@ class ArchiveReleaseTest extends ArchiveScenarioSteps {
   }
 
   @Test
+  void silentVoterIsReleasedWhileEachVoterIsReplacedWithinOneReadBack() {
+    startWithDroppedPrefix(4);
+    simulation.getBanks().stopTraffic();
+    simulation.runFor(TIME_TO_VOTE);
+    SimulatedReplica silent = listFollowers(FRANKFURT).getFirst();
+    silent.kill();
+    simulation.getArchives().setDelay(FRANKFURT, SLOW_STORE_DELAY);
+    waitUntilVoting(replaceMember(silent));
+    long droppedSize = getArchiveStatus(FRANKFURT).retentionFloor();
+    var _ = store.takeReadNames();
+
+    for (int count = 0;
+        count < 16 && readRemoval(silent) == ChangeProgress.State.WAITING;
+        count++) {
+      SimulatedReplica oldest =
+          simulation.getReplicas(FRANKFURT).stream()
+              .filter(simulation.getVoters(FRANKFURT)::contains)
+              .findFirst()
+              .orElseThrow();
+      waitUntilVoting(replaceMember(oldest));
+      switchOff(oldest);
+      simulation.runFor(Duration.ofSeconds(10));
+    }
+
+    assertThat(readRemoval(silent)).as("progress").isEqualTo(ChangeProgress.State.COMPLETED);
+    assertSegmentsWereRead(droppedSize);
+  }
+
+  @Test
+  void silentVoterIsNotReleasedWhileAnotherRegionsStoreIsDown() {
+    startWithDroppedPrefix(4, 4);
+    SimulatedObjectStore otherStore = setNewArchive(SINGAPORE);
+    waitUntilDropped(SINGAPORE, 2_560);
+    SimulatedReplica silent = listFollowers(FRANKFURT).getFirst();
+    otherStore.setDown(true);
+    restartFrankfurt();
+    silent.kill();
+
+    waitUntilVoting(replaceMember(silent));
+    simulation.runFor(LONG_OUTAGE);
+
+    assertThat(readRemoval(silent)).as("progress").isEqualTo(ChangeProgress.State.WAITING);
+    otherStore.setDown(false);
+    runUntil("the release", () -> readRemoval(silent) == ChangeProgress.State.COMPLETED);
+  }
+
+  @Test
   void silentVoterIsReleasedOnlyAfterAFullReadBack() {
     startWithDroppedPrefix(4);
     SimulatedReplica silent = listFollowers(FRANKFURT).getFirst();

@@ -1,5 +1,6 @@
 package io.kestrel.testkit.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.core.store.ArchiveOwner;
@@ -70,6 +71,29 @@ class ArchiveStoreCheckTest extends ArchiveScenarioSteps {
     assertThat(getArchiveStatus(SINGAPORE).overdueEntryCount()).isGreaterThan(1_000);
     store.setDown(false);
     runUntil("the deletion", () -> entries.getFirstFilePosition() > 1_000);
+  }
+
+  @Test
+  void noRegionDeletesEntriesWhileTheStoreOfARegionThatDroppedNothingIsDown() {
+    startSmallNetwork(4, 4);
+    var _ =
+        simulation
+            .getArchives()
+            .setArchive(FRANKFURT, simulation.getArchives().createStore(FRANKFURT), 2_000);
+    growLedger(1_300);
+    runUntil("the upload", () -> getArchiveStatus(FRANKFURT).heldSize() > 1_000);
+    simulation
+        .getArchives()
+        .getStore(
+            requireNonNull(simulation.getArchives().getHistory(FRANKFURT).archive()).location())
+        .setDown(true);
+
+    setNewArchive(SINGAPORE);
+    waitUntilDropped(SINGAPORE, 512);
+    simulation.runFor(TIME_TO_VOTE);
+
+    assertThat(getArchiveStatus(FRANKFURT).retentionFloor()).isZero();
+    assertThat(getLeader(SINGAPORE).getStorage().entries().getFirstFilePosition()).isZero();
   }
 
   @Test

@@ -6,7 +6,6 @@ import io.kestrel.protocol.command.ArchiveLocation;
 import io.kestrel.testkit.disk.SimulatedObjectStore;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Singapore replaces all its voters while Frankfurt's store is down. */
 class ReplacementDuringStoreOutageTest extends ArchiveScenarioSteps {
@@ -37,9 +36,6 @@ class ReplacementDuringStoreOutageTest extends ArchiveScenarioSteps {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The release of a disk needs no confirmation from other regions, unlike a deletion.",
-      withExceptions = AssertionError.class)
   void regionKeepsEntriesThatAnotherRegionCannotServe() {
     assertThat(findFirstStoredPosition())
         .as("first position on Singapore's unreleased disks")

@@ -41,6 +41,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,7 @@ public final class OperatorCommands {
           + " backfill, and check their archives; or add --allow-incomplete-history if the region"
           + " is lost for good.";
 
-  private final BooleanSupplier clusterStoresHistory;
+  private final Predicate<String> clusterStoresHistory;
   private final Function<List<Integer>, BooleanSupplier> retirementPollFactory;
   private final ExecutedState state;
   private final Ledger ledger;
@@ -66,7 +67,7 @@ public final class OperatorCommands {
   private final ReadSteps steps;
 
   public OperatorCommands(
-      BooleanSupplier clusterStoresHistory,
+      Predicate<String> clusterStoresHistory,
       Function<List<Integer>, BooleanSupplier> retirementPollFactory,
       ExecutedState state,
       Ledger ledger,
@@ -466,7 +467,7 @@ public final class OperatorCommands {
               : null;
       if (member != null
           && member.getRole() == MemberRole.RETIRING
-          && !clusterStoresHistory.getAsBoolean()) {
+          && !clusterStoresHistory.test(member.getName())) {
         throw new CallException(
             ErrorCode.CATCHING_UP,
             "fewer than f + 1 voters confirm that they store the history of %s; keep its disk, and repeat the command after their backfill"

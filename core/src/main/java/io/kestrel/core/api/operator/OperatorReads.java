@@ -19,14 +19,17 @@ import io.kestrel.protocol.api.OperatorStatus;
 import io.kestrel.protocol.api.Operators;
 import io.kestrel.protocol.api.RequestedChange;
 import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.command.RulesReport;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.receipt.FrameBytes;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** This replica's unsigned view of itself and of the membership state. */
 public final class OperatorReads {
@@ -35,8 +38,8 @@ public final class OperatorReads {
   private final PeerDirectory directory;
   private final EvidenceRecorder evidence;
   private final EpochChangeRules epochChanges;
-  private final BooleanSupplier storesHistory;
-  private final BooleanSupplier clusterStoresHistory;
+  private final Supplier<@Nullable List<String>> awaitedMembers;
+  private final Predicate<String> clusterStoresHistory;
   private final RulesReport rulesReport;
   private final ReadSteps steps;
   private Supplier<Supplier<String>> statusDetails = () -> () -> "{}";
@@ -49,8 +52,8 @@ public final class OperatorReads {
       PeerDirectory directory,
       EvidenceRecorder evidence,
       EpochChangeRules epochChanges,
-      BooleanSupplier storesHistory,
-      BooleanSupplier clusterStoresHistory,
+      Supplier<@Nullable List<String>> awaitedMembers,
+      Predicate<String> clusterStoresHistory,
       RulesReport rulesReport,
       ReadSteps steps) {
     this.state = state;
@@ -58,7 +61,7 @@ public final class OperatorReads {
     this.directory = directory;
     this.evidence = evidence;
     this.epochChanges = epochChanges;
-    this.storesHistory = storesHistory;
+    this.awaitedMembers = awaitedMembers;
     this.clusterStoresHistory = clusterStoresHistory;
     this.rulesReport = rulesReport;
     this.steps = steps;
@@ -91,12 +94,13 @@ public final class OperatorReads {
     permissions.requireOperatorOrAuditor();
     OperatorState networkOperators =
         Objects.requireNonNull(ledger.findOperatorState(Scope.NETWORK));
+    List<String> awaitedNames = awaitedMembers.get();
     Membership.Builder membership =
         Membership.newBuilder()
             .setLedgerSize(state.getSize())
             .setNetworkEpoch(ledger.getTopology().networkEpoch())
             .setRulesVersion(ledger.getRulesVersion())
-            .setStoresHistory(storesHistory.getAsBoolean())
+            .setStoresHistory(awaitedNames != null && awaitedNames.isEmpty())
             .setNetworkOperators(describeOperators(networkOperators));
     boolean checksStoredHistory = call.getFrame().getGetMembership().getChecksStoredHistory();
     for (ClusterMembership cluster : describeClusters()) {
@@ -129,7 +133,9 @@ public final class OperatorReads {
             .getMembersBuilder(index)
             .setResponsive(
                 cluster.getClusterId() != state.getClusterId()
-                    || !clusterStoresHistory.getAsBoolean());
+                    || !clusterStoresHistory.test(
+                        ByteReader.decode(member.getMember().toByteArray(), Member::decode)
+                            .name()));
       }
     }
     return edited.build();

@@ -10,6 +10,7 @@ import io.kestrel.protocol.command.HistoryStatement;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.Entry;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -53,7 +54,10 @@ public final class ArchiveSync {
   private final TopologyEntries topologyEntries;
 
   /** Covers what this disk holds below the floor, once this replica has left. */
-  private @Nullable PrefixReadBack expiredDataReadBack;
+  private final PrefixReadBack expiredDataReadBack;
+
+  /** The end of the ranges that {@link #expiredDataReadBack} has verified. */
+  private long verifiedExpiredSize;
 
   public ArchiveSync(ArchiveContext context, HistoryIndexer indexer, LocalHistory local) {
     this.context = context;
@@ -62,7 +66,8 @@ public final class ArchiveSync {
     reader = new ArchiveReader(context);
     findings = new DurableFindings(context);
     scrubber = new ArchiveScrubber(context, reader, findings);
-    departures = new DepartureCheck(context, reader, findings);
+    departures = new DepartureCheck(context, reader, findings, this::isArchiveIntact);
+    expiredDataReadBack = new PrefixReadBack(context, reader);
     signer = new HistorySigner(context, this::isReady, local::confirmSize);
     certifier =
         new HistoryCertifier(
@@ -85,7 +90,7 @@ public final class ArchiveSync {
     pruner.onRestored();
     roots.onRestored();
     departures.onRestored();
-    expiredDataReadBack = null;
+    verifiedExpiredSize = 0;
   }
 
   public void onTick() {
@@ -112,9 +117,9 @@ public final class ArchiveSync {
     if (isReady) {
       scrubber.startNextStep();
     }
-    departures.onTick(isReady);
+    departures.onTick(local.isComplete(), isReady);
     if (context.findConfiguration() != null) {
-      expiredDataReadBack = null;
+      verifiedExpiredSize = 0;
     }
     certifier.onTick(isReady, findings.listDamagedRanges());
     // Nobody asks the uploader for a signature, so it would not notice the missing versions.
@@ -140,20 +145,42 @@ public final class ArchiveSync {
   }
 
   /**
-   * Returns whether the archive has been read back since each departure that a confirmation of
-   * {@code ledgerSize} may release: a retirement, and for a dropped prefix also a removal.
+   * Returns whether the read-backs have ended that a confirmation of {@code ledgerSize} to {@code
+   * requester} stands for.
    */
-  public boolean isReadBackComplete(long ledgerSize) {
-    long floor = context.getHistory().getRetentionFloor();
-    return floor == 0
-        || (!departures.awaitsRetirement() && (ledgerSize > floor || !departures.awaitsRemoval()));
+  public boolean isReadBackComplete(PublicKey requester, long ledgerSize) {
+    boolean releasesRegion =
+        context.signer().ledger().getClusters().stream()
+            .anyMatch(cluster -> cluster.getRetirementPosition() + 1 == ledgerSize);
+    return !departures.awaitsArchive(null)
+        && !departures.awaitsArchive(requester)
+        && !(releasesRegion && departures.awaitsDisk(null));
   }
 
-  /** Returns whether the dropped prefix is known to outlive the disks of the removed voters. */
-  public boolean confirmDroppedPrefix() {
-    return context.getHistory().getRetentionFloor() == 0
-        || !departures.reliesOnArchive()
-        || (isArchiveIntact() && !departures.awaitsRemoval());
+  /** Returns whether the store is unusable, and the ledger counts on it for {@code ledgerSize}. */
+  public boolean isRecordedPrefixUnavailable(long ledgerSize) {
+    return ledgerSize <= context.getHistory().heldSize() && !monitor.getProblem().isEmpty();
+  }
+
+  /**
+   * Returns whether {@code requester} is a removed member, for which this disk is not read back.
+   */
+  public boolean awaitsDiskReadBack(PublicKey requester) {
+    return departures.awaitsDisk(requester);
+  }
+
+  /** Returns the names of the removed members whose disks may still hold a last copy. */
+  public List<String> listAwaitedMembers() {
+    return departures.listAwaitedMembers();
+  }
+
+  public SyncResponse reportReadBackSize(SyncRequest.GetReadBackSize request) {
+    return departures.reportReadBackSize(request);
+  }
+
+  /** Returns whether this disk has data below the floor, which another region has not confirmed. */
+  public boolean awaitsOtherRegions() {
+    return !departures.isPrefixDeletable() && pruner.findExpiredPosition() != Entry.NO_POSITION;
   }
 
   /**
@@ -163,14 +190,13 @@ public final class ArchiveSync {
    */
   public boolean holdsExpiredData() {
     long position = pruner.findExpiredPosition();
-    if (position == Entry.NO_POSITION) {
+    if (position == Entry.NO_POSITION
+        || verifiedExpiredSize >= context.getHistory().getRetentionFloor()) {
       return false;
     }
-    if (expiredDataReadBack == null) {
-      expiredDataReadBack = new PrefixReadBack(context, reader, position);
-    }
-    expiredDataReadBack.verifyNextRange();
-    return expiredDataReadBack.countRemainingEntries() > 0;
+    expiredDataReadBack.verifyRange(
+        Math.max(position, verifiedExpiredSize), range -> verifiedExpiredSize = range.end());
+    return true;
   }
 
   /** Returns the record that this replica should submit, or null. */

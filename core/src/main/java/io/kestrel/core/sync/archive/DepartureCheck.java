@@ -2,193 +2,139 @@ package io.kestrel.core.sync.archive;
 
 import io.kestrel.core.sync.history.Confirmations;
 import io.kestrel.core.sync.message.SyncRequest;
-import io.kestrel.ledger.ClusterState;
+import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.ledger.ClusterStatus;
 import io.kestrel.ledger.Ledger;
-import io.kestrel.ledger.MemberRole;
-import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.crypto.PublicKey;
-import io.kestrel.protocol.entry.Entry;
-import io.kestrel.protocol.membership.Configuration;
-import java.util.HashMap;
+import io.kestrel.protocol.membership.Member;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the evidence that the prefix which this region has dropped outlives a departure: the
- * retirement of a region, or the removal of one of its own voters. The disks that leave may hold
- * the last copy, so the archive counts only if it has been read back in full since. Used on the
- * replica thread.
+ * Collects the evidence that the history outlives each {@link Departure}. The disks that leave may
+ * hold the last copy, so this disk and the archive count only if they have been read back since. A
+ * release drops the entries below the retention floor, so it also needs the confirmations of their
+ * deletion. Used on the replica thread.
  */
 final class DepartureCheck {
-  /** Within this time, a removed voter that runs usually completes its own handover. */
-  private static final long MEMBER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
-
   private final ArchiveContext context;
-  private final ArchiveReader reader;
-  private final DurableFindings findings;
   private final Ledger ledger;
-  private final Confirmations retirementConfirmations;
+  private final BooleanSupplier isArchiveIntact;
+  private final DepartureTracker tracker;
+  private final DiskReadBack diskReadBack;
+  private final DepartureReadBack archiveReadBack;
   private final Confirmations prefixConfirmations;
-  private final boolean startedEmpty;
+  private final OtherRegionsPoll otherRegions;
 
-  /** For each retiring member, a position at or after its removal. */
-  private final Map<PublicKey, Long> removalPositions = new HashMap<>();
+  /** The prefix that every other region has confirmed at one time. */
+  private long deletableSize;
 
-  /** A full list of retiring members drops its oldest without a handover. */
-  private long unlistedRemovalPosition = Entry.NO_POSITION;
-
-  /** The last removal after which another region has confirmed the prefix on its disks. */
-  private long confirmedRemovalPosition = Entry.NO_POSITION;
-
-  private long polledRetirementPosition = Entry.NO_POSITION;
-  private long memberStartNanos = Long.MAX_VALUE;
-  private @Nullable PrefixReadBack readBack;
-
-  DepartureCheck(ArchiveContext context, ArchiveReader reader, DurableFindings findings) {
+  DepartureCheck(
+      ArchiveContext context,
+      ArchiveReader reader,
+      DurableFindings findings,
+      BooleanSupplier isArchiveIntact) {
     this.context = context;
-    this.reader = reader;
-    this.findings = findings;
+    this.isArchiveIntact = isArchiveIntact;
     ledger = context.signer().ledger();
-    retirementConfirmations =
-        new Confirmations(context.client(), context.environment().scheduler());
+    tracker = new DepartureTracker(context, findings);
+    diskReadBack = new DiskReadBack(context);
+    archiveReadBack = new DepartureReadBack(context, reader);
     prefixConfirmations = new Confirmations(context.client(), context.environment().scheduler());
-    startedEmpty = context.storage().entries().getSize() == 0;
+    otherRegions = new OtherRegionsPoll(context);
   }
 
-  /** A snapshot may hide a member's admission and second removal. */
   void onRestored() {
-    removalPositions.clear();
+    tracker.onRestored();
   }
 
   /** {@code isReady} tells that this replica is complete, and its region's store is usable. */
-  void onTick(boolean isReady) {
-    if (context.getHistory().archive() == null || !context.hasStatus(ClusterStatus.ACTIVE)) {
-      readBack = null;
+  void onTick(boolean isComplete, boolean isReady) {
+    if (!context.hasStatus(ClusterStatus.ACTIVE)) {
       return;
     }
-    pollOwnRegion();
-    pollOtherRegions();
-    memberStartNanos =
-        awaitsRemoval()
-            ? Math.min(memberStartNanos, context.getNowNanos() + MEMBER_DELAY_NANOS)
-            : Long.MAX_VALUE;
-    if (readBack != null && !servesDeparture(readBack.getStartLedgerSize())) {
-      readBack = null;
+    List<Departure> departures = tracker.listDepartures();
+    if (!isPrefixDeletable() && otherRegions.pollPrefix(getFloor())) {
+      deletableSize = getFloor();
     }
-    if (isReadBackDue() && isReady && context.findConfiguration() != null) {
-      if (readBack == null) {
-        readBack = new PrefixReadBack(context, reader, 0);
-      }
-      if (readBack.countRemainingEntries() == 0) {
-        findings.recordReadBack(readBack.getStartLedgerSize());
-        readBack = null;
-      } else {
-        readBack.verifyNextRange();
-      }
-    }
+    pollFullRegions(
+        departures.stream()
+            .filter(departure -> departure.member != null && !departure.isPrefixStoredElsewhere)
+            .toList());
+    diskReadBack.onTick(departures, isComplete);
+    archiveReadBack.onTick(departures, isReady);
+    tracker.storeEvidence(this::isReleased);
   }
 
   /** Returns the dropped entries that this replica has yet to read back for a departure. */
   long countUnverifiedEntries() {
-    if (!context.hasStatus(ClusterStatus.ACTIVE) || !isReadBackDue()) {
-      return 0;
-    }
-    long floor = context.getHistory().getRetentionFloor();
-    // A read-back counts only once its end is recorded, and only if it began after the departure.
-    return readBack == null
-        ? floor
-        : Math.min(floor, Math.max(1, readBack.countRemainingEntries()));
+    return context.hasStatus(ClusterStatus.ACTIVE)
+        ? tracker.listDepartures().stream()
+            .mapToLong(archiveReadBack::countUnverifiedEntries)
+            .reduce(0, Math::max)
+        : 0;
   }
 
-  boolean awaitsRetirement() {
-    return !findings.isVerifiedAfter(findRetirementPosition());
+  /** Returns whether the other regions have confirmed all that this one may drop. */
+  boolean isPrefixDeletable() {
+    return deletableSize >= getFloor();
   }
 
-  boolean awaitsRemoval() {
-    return reliesOnArchive() && !findings.isVerifiedAfter(findRemovalPosition());
+  /** {@code memberKey} is null for the latest retirement. */
+  boolean awaitsArchive(@Nullable PublicKey memberKey) {
+    Departure departure = tracker.findDeparture(memberKey);
+    return getFloor() > 0 && departure != null && departure.awaitsArchive();
   }
 
-  /** Returns whether the release of a removed voter depends on this region's archive. */
-  boolean reliesOnArchive() {
-    return findRemovalPosition() > confirmedRemovalPosition;
+  /** {@code memberKey} is null for the latest retirement. */
+  boolean awaitsDisk(@Nullable PublicKey memberKey) {
+    Departure departure = tracker.findDeparture(memberKey);
+    return departure != null && !departure.isDiskVerified;
   }
 
-  private boolean isReadBackDue() {
-    return awaitsRetirement() || (awaitsRemoval() && context.getNowNanos() >= memberStartNanos);
+  /** Returns the names of the removed members whose release lacks evidence. */
+  List<String> listAwaitedMembers() {
+    return tracker.listDepartures().stream()
+        .filter(departure -> !isReleased(departure))
+        .flatMap(departure -> Stream.ofNullable(departure.member))
+        .map(Member::name)
+        .toList();
   }
 
-  private boolean servesDeparture(long startLedgerSize) {
-    return (awaitsRetirement() && findRetirementPosition() < startLedgerSize)
-        || (awaitsRemoval() && servesRemoval(startLedgerSize));
+  SyncResponse reportReadBackSize(SyncRequest.GetReadBackSize request) {
+    Departure departure = tracker.findDeparture(request.memberKey());
+    return departure == null || departure.sequence != request.sequence()
+        ? new SyncResponse.Unavailable()
+        : new SyncResponse.ReadBackSize(departure.verifiedArchiveSize);
   }
 
-  /** A later removal may end by its own handover, so any unverified one keeps the read-back. */
-  private boolean servesRemoval(long startLedgerSize) {
-    return findRemovalPosition() < startLedgerSize
-        || removalPositions.values().stream()
-            .anyMatch(
-                position -> position < startLedgerSize && !findings.isVerifiedAfter(position));
+  private boolean isReleased(Departure departure) {
+    return departure.isDiskVerified
+        && isPrefixDeletable()
+        && (getFloor() == 0
+            || departure.isPrefixStoredElsewhere
+            || (!departure.awaitsArchive() && isArchiveIntact.getAsBoolean()));
   }
 
-  /** A joiner need not repeat the read-back that f + 1 voters confirm. */
-  private void pollOwnRegion() {
-    if (!startedEmpty || !awaitsRetirement()) {
-      return;
-    }
-    long position = findRetirementPosition();
-    if (position != polledRetirementPosition) {
-      polledRetirementPosition = position;
-      retirementConfirmations.clear();
-    }
-    if (pollVoters(retirementConfirmations, context.signer().clusterId(), position + 1)) {
-      findings.recordReadBack(position + 1);
-    }
-  }
-
-  /** A region that stores everything makes the archive irrelevant to a removal. */
-  private void pollOtherRegions() {
-    long floor = context.getHistory().getRetentionFloor();
-    if (floor > 0
-        && reliesOnArchive()
+  /** A region that stores everything makes the archive irrelevant to {@code removals}. */
+  private void pollFullRegions(List<Departure> removals) {
+    if (getFloor() > 0
+        && !removals.isEmpty()
         && ledger.getTopology().clusterIds().stream()
             .filter(id -> ledger.getClusters().get(id).getHistory().getRetentionFloor() == 0)
-            .anyMatch(id -> pollVoters(prefixConfirmations, id, floor))) {
-      confirmedRemovalPosition = findRemovalPosition();
+            .anyMatch(
+                id ->
+                    prefixConfirmations.pollVoters(
+                        ledger.getConfiguration(id),
+                        context.signer().identityKey(),
+                        new SyncRequest.ConfirmStored(getFloor())))) {
+      removals.forEach(removal -> removal.isPrefixStoredElsewhere = true);
     }
   }
 
-  private boolean pollVoters(Confirmations confirmations, int clusterId, long ledgerSize) {
-    return confirmations.pollVoters(
-        ledger.getConfiguration(clusterId),
-        context.signer().identityKey(),
-        new SyncRequest.ConfirmStored(ledgerSize));
-  }
-
-  private long findRetirementPosition() {
-    return ledger.getClusters().stream()
-        .mapToLong(ClusterState::getRetirementPosition)
-        .reduce(Entry.NO_POSITION, Math::max);
-  }
-
-  /** Returns the latest removal whose voter has not reported the end of its own handover. */
-  private long findRemovalPosition() {
-    ClusterState cluster = ledger.findCluster(context.signer().clusterId());
-    if (cluster == null) {
-      return Entry.NO_POSITION;
-    }
-    List<PublicKey> keys =
-        cluster.getMembers().stream()
-            .filter(member -> member.getRole() == MemberRole.RETIRING)
-            .map(MemberState::getIdentityKey)
-            .toList();
-    if (removalPositions.keySet().retainAll(keys)
-        && keys.size() == Configuration.MAX_RETIRING_COUNT) {
-      unlistedRemovalPosition = cluster.getEpochStartPosition();
-    }
-    keys.forEach(key -> removalPositions.putIfAbsent(key, cluster.getEpochStartPosition()));
-    return removalPositions.values().stream().reduce(unlistedRemovalPosition, Math::max);
+  private long getFloor() {
+    return context.getHistory().getRetentionFloor();
   }
 }

@@ -2,6 +2,7 @@ package io.kestrel.core.sync.archive;
 
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.ArchiveFindings;
+import io.kestrel.core.store.DepartureEvidence;
 import io.kestrel.ledger.Archive;
 import io.kestrel.protocol.command.ArchivedRange;
 import java.util.Comparator;
@@ -40,19 +41,18 @@ final class DurableFindings {
               .filter(listed -> isDamaged || !listed.equals(range))
               .sorted(Comparator.comparingLong(ArchivedRange::start))
               .toList();
-      findings = new ArchiveFindings(ranges, findings.verifiedLedgerSize());
+      findings = new ArchiveFindings(ranges, findings.departures());
       writeFindings();
     }
   }
 
-  /** Returns whether a full read-back has succeeded that began after {@code position}. */
-  boolean isVerifiedAfter(long position) {
-    return position < findings.verifiedLedgerSize();
+  List<DepartureEvidence> listDepartures() {
+    return findings.departures();
   }
 
-  void recordReadBack(long startLedgerSize) {
-    if (startLedgerSize > findings.verifiedLedgerSize()) {
-      findings = new ArchiveFindings(findings.damagedRanges(), startLedgerSize);
+  void setDepartures(List<DepartureEvidence> departures) {
+    if (!departures.equals(findings.departures())) {
+      findings = new ArchiveFindings(findings.damagedRanges(), departures);
       writeFindings();
     }
   }

@@ -7,10 +7,7 @@ import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.IdStore;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.RunManifest;
-import io.kestrel.core.sync.history.Confirmations;
-import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.ledger.Archive;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.protocol.command.IdRun;
 import io.kestrel.protocol.entry.Entry;
@@ -42,7 +39,7 @@ final class HistoryPruner {
   /** The roots of all stored segments below this are pinned. */
   private long pinnedSize;
 
-  private final Confirmations confirmations;
+  private final OtherRegionsPoll otherRegions;
   private long retryNanos = Long.MIN_VALUE;
   private boolean isPinning;
   private boolean isDeleting;
@@ -52,7 +49,7 @@ final class HistoryPruner {
     this.reader = reader;
     entries = context.storage().entries();
     index = context.storage().idIndex();
-    confirmations = new Confirmations(context.client(), context.environment().scheduler());
+    otherRegions = new OtherRegionsPoll(context);
   }
 
   long getPinnedSize() {
@@ -129,7 +126,7 @@ final class HistoryPruner {
     long position = entries.getFirstFilePosition();
     Runnable next = () -> deleteNextObject(verifiedSize);
     IdRun run = findExpiredRun(Math.min(position, end));
-    if ((run == null && position >= end) || !pollOtherRegions(end)) {
+    if ((run == null && position >= end) || !otherRegions.pollPrefix(end)) {
       return;
     }
     if (run != null) {
@@ -137,21 +134,6 @@ final class HistoryPruner {
     } else {
       deleteSegment(archive, context.getSegmentRange(position), next);
     }
-  }
-
-  /** Another region's record may be a whole retention old, and its store lost since. */
-  private boolean pollOtherRegions(long ledgerSize) {
-    Ledger ledger = context.signer().ledger();
-    boolean areAllConfirmed = true;
-    for (int clusterId : ledger.getTopology().clusterIds()) {
-      areAllConfirmed &=
-          clusterId == context.signer().clusterId()
-              || confirmations.pollVoters(
-                  ledger.getConfiguration(clusterId),
-                  context.signer().identityKey(),
-                  new SyncRequest.ConfirmStored(ledgerSize));
-    }
-    return areAllConfirmed;
   }
 
   private void deleteSegment(Archive archive, PositionRange segment, Runnable next) {

@@ -3,42 +3,26 @@ package io.kestrel.core.sync.archive;
 import io.kestrel.ledger.Archive;
 import io.kestrel.protocol.command.ArchivedRange;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
-/**
- * Verifies each archived range from a position up to the ledger's retention floor, at the store's
- * speed. It stays at a range until that passes. Used on the replica thread.
- */
+/** Verifies archived ranges one at a time, at the store's speed. Used on the replica thread. */
 final class PrefixReadBack {
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final ArchiveContext context;
   private final ArchiveReader reader;
-  private final long startLedgerSize;
-  private long position;
   private long nextReadNanos = Long.MIN_VALUE;
 
-  PrefixReadBack(ArchiveContext context, ArchiveReader reader, long firstPosition) {
+  PrefixReadBack(ArchiveContext context, ArchiveReader reader) {
     this.context = context;
     this.reader = reader;
-    position = firstPosition;
-    startLedgerSize = context.signer().ledger().getSize();
   }
 
-  long getStartLedgerSize() {
-    return startLedgerSize;
-  }
-
-  long countRemainingEntries() {
-    return Math.max(0, context.getHistory().getRetentionFloor() - position);
-  }
-
-  void verifyNextRange() {
+  /** Reads the range with {@code position}, unless a read is running or has just failed. */
+  void verifyRange(long position, Consumer<ArchivedRange> onIntact) {
     Archive archive = context.getHistory().archive();
     ArchivedRange range = archive == null ? null : archive.findRange(position);
-    if (archive == null
-        || range == null
-        || countRemainingEntries() == 0
-        || context.getNowNanos() < nextReadNanos) {
+    if (archive == null || range == null || context.getNowNanos() < nextReadNanos) {
       return;
     }
     nextReadNanos = Long.MAX_VALUE;
@@ -47,8 +31,8 @@ final class PrefixReadBack {
             range,
             outcome -> {
               if (outcome.value() != null) {
-                position = range.end();
                 nextReadNanos = Long.MIN_VALUE;
+                onIntact.accept(range);
                 return;
               }
               nextReadNanos = context.getNowNanos() + RETRY_DELAY_NANOS;

@@ -32,7 +32,8 @@ public final class ClusterHistoryPoll {
     this.confirmations = confirmations;
   }
 
-  public boolean confirmHistory() {
+  /** Also requires this replica's own read-backs for the removal of {@code memberName}. */
+  public boolean confirmHistory(String memberName) {
     Configuration configuration = ledger.getConfiguration(clusterId);
     if (configuration.epoch() != polledEpoch) {
       polledEpoch = configuration.epoch();
@@ -50,6 +51,6 @@ public final class ClusterHistoryPoll {
       }
     }
     return confirmedCount >= configuration.getWeakQuorumSize()
-        && storedHistory.confirmDroppedPrefix();
+        && !storedHistory.listAwaitedMembers().contains(memberName);
   }
 }

@@ -42,6 +42,9 @@ public final class HistoryHandover {
   /** Whether the disk has unverified data below the floor, which some region must then confirm. */
   private final BooleanSupplier holdsExpiredData;
 
+  /** Whether the disk has data below the floor that the other regions do not allow it to delete. */
+  private final BooleanSupplier awaitsOtherRegions;
+
   private final Confirmations prefixConfirmations;
 
   /** Returns a cluster's newest proved configuration, which may be beyond the end of the ledger. */
@@ -61,6 +64,7 @@ public final class HistoryHandover {
       ConfigurationProofStore proofs,
       Supplier<Confirmations> confirmationsFactory,
       BooleanSupplier holdsExpiredData,
+      BooleanSupplier awaitsOtherRegions,
       IntFunction<Configuration> newestConfigurations,
       RemainingClusters remainingClusters) {
     this.remainingClusters = remainingClusters;
@@ -69,6 +73,7 @@ public final class HistoryHandover {
     this.ledger = ledger;
     this.proofs = proofs;
     this.holdsExpiredData = holdsExpiredData;
+    this.awaitsOtherRegions = awaitsOtherRegions;
     confirmations = confirmationsFactory.get();
     prefixConfirmations = confirmationsFactory.get();
     this.newestConfigurations = newestConfigurations;
@@ -139,14 +144,15 @@ public final class HistoryHandover {
   }
 
   /**
-   * An archive is read back only for a removal in its own cluster, and only by a voter that has
-   * executed that. Another cluster counts if it stores everything.
+   * An archive is read back only for a retiring member of its own cluster, and only by a voter that
+   * has executed the removal. Another cluster counts if it stores everything.
    */
   private Stream<PublicKey> streamPrefixWitnesses(int clusterId) {
     boolean storesPrefix =
         ledger.getClusters().get(clusterId).getHistory().getRetentionFloor() == 0;
+    boolean isRetiring = ledger.findMember(ownClusterId, identityKey) != null;
     return streamVoters(clusterId)
-        .filter(voter -> storesPrefix || confirmations.hasConfirmed(voter));
+        .filter(voter -> storesPrefix || (isRetiring && confirmations.hasConfirmed(voter)));
   }
 
   /** Asks a cluster that stores the history about one that has not confirmed it, in rotation. */
@@ -167,6 +173,7 @@ public final class HistoryHandover {
     List<Integer> successorIds = listSuccessorIds();
     complete |=
         successorIds.stream().filter(this::hasConfirmed).count() > successorIds.size() / 2
+            && !(getOwnCluster().isListed() && awaitsOtherRegions.getAsBoolean())
             && (!needsPrefixConfirmation()
                 || ledger.getTopology().clusterIds().stream()
                     .anyMatch(id -> hasConfirmed(prefixConfirmations, id)));

@@ -48,6 +48,15 @@ public final class ProofScrubber {
     return hasEndedStartCheck;
   }
 
+  /**
+   * Reads the proofs of the epochs below {@code endEpoch}, so that the store notes damage. Blocks.
+   */
+  public static void verifyProofs(
+      ConfigurationProofStore proofs, int clusterId, long firstEpoch, long endEpoch) {
+    // One at a time, since a longer read would end at the first missing proof.
+    LongStream.range(firstEpoch, endEpoch).forEach(epoch -> proofs.read(clusterId, epoch, 1));
+  }
+
   private void runStep() {
     List<Configuration> configurations =
         ledger.getClusters().stream()
@@ -84,9 +93,7 @@ public final class ProofScrubber {
         .submit(
             Workers.Pool.MAINTENANCE,
             () -> {
-              // One at a time, since a longer read would end at the first missing proof.
-              LongStream.range(firstEpoch, endEpoch)
-                  .forEach(epoch -> proofs.read(clusterId, epoch, 1));
+              verifyProofs(proofs, clusterId, firstEpoch, endEpoch);
               return endEpoch;
             },
             _ -> scheduleStep());

@@ -50,7 +50,7 @@ public final class RetirementPoll {
       PublicKey key = voter.getIdentityKey();
       if (key.equals(identityKey)) {
         confirmedCount +=
-            storedHistory.confirmSize(ledgerSize) instanceof SyncResponse.Stored ? 1 : 0;
+            storedHistory.confirmSize(key, ledgerSize) instanceof SyncResponse.Stored ? 1 : 0;
       } else if (confirmations.hasConfirmed(key)) {
         confirmedCount++;
       } else {

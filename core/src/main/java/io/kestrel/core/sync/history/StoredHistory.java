@@ -6,6 +6,10 @@ import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.ClusterStatus;
 import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.MemberRole;
+import io.kestrel.ledger.MemberState;
+import io.kestrel.protocol.crypto.PublicKey;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -13,22 +17,31 @@ import java.util.function.BooleanSupplier;
  * a flush, so that its repetition succeeds. Used on the replica thread.
  */
 public final class StoredHistory {
-  /** What this replica knows about the entries that its region has dropped. */
-  public interface DroppedPrefix {
+  /** What this replica has read back from its disk and its region's archive. */
+  public interface ReadBacks {
     boolean isArchiveIntact();
 
-    boolean isReadBackComplete(long ledgerSize);
+    boolean isRecordedPrefixUnavailable(long ledgerSize);
 
-    boolean confirmDroppedPrefix();
+    boolean isReadBackComplete(PublicKey requester, long ledgerSize);
+
+    boolean awaitsDiskReadBack(PublicKey requester);
+
+    List<String> listAwaitedMembers();
   }
 
   private final int ownClusterId;
   private final ReplicaStorage storage;
   private final Ledger ledger;
   private final BooleanSupplier isCompleteVoter;
-  private final DroppedPrefix droppedPrefix;
+  private final ReadBacks readBacks;
   private final Workers workers;
   private long durableSize;
+
+  /** The result of {@link #computeRevision} when the flush of {@link #durableSize} began. */
+  private long durableRevision;
+
+  private long incompleteTickCount;
   private boolean flushRequested;
   private boolean flushing;
 
@@ -43,9 +56,9 @@ public final class StoredHistory {
       ReplicaStorage storage,
       Ledger ledger,
       BooleanSupplier isCompleteVoter,
-      DroppedPrefix droppedPrefix,
+      ReadBacks readBacks,
       Workers workers) {
-    this.droppedPrefix = droppedPrefix;
+    this.readBacks = readBacks;
     this.ownClusterId = ownClusterId;
     this.storage = storage;
     this.ledger = ledger;
@@ -66,15 +79,20 @@ public final class StoredHistory {
                         && cluster.getRetirementPosition() + 1 == ledgerSize));
   }
 
-  public SyncResponse confirmEpoch(long epoch) {
-    return isCompleteVoter.getAsBoolean() && epoch <= ledger.getConfiguration(ownClusterId).epoch()
+  /** A learner is refused, since this replica has yet to execute its removal. */
+  public SyncResponse confirmEpoch(PublicKey requester, long epoch) {
+    MemberState member = ledger.findMember(ownClusterId, requester);
+    return isCompleteVoter.getAsBoolean()
+            && epoch <= ledger.getConfiguration(ownClusterId).epoch()
+            && (member == null || member.getRole() != MemberRole.LEARNER)
+            && !readBacks.awaitsDiskReadBack(requester)
         ? confirmLocalSize(ledger.getClusters().get(ownClusterId).getEpochStartPosition() + 1)
         : new SyncResponse.Unavailable();
   }
 
   /**
    * Confirms the history up to the own cluster's latest epoch, and up to every retirement. That
-   * includes the dropped prefix, while a removed voter may hold a part of it.
+   * releases each removed member that {@link #listAwaitedMembers} omits.
    */
   public boolean confirmDepartures() {
     if (!isCompleteVoter.getAsBoolean()) {
@@ -84,12 +102,11 @@ public final class StoredHistory {
         ledger.getClusters().stream()
             .mapToLong(ClusterState::getRetirementPosition)
             .reduce(ledger.getClusters().get(ownClusterId).getEpochStartPosition(), Math::max);
-    return confirmLocalSize(lastPosition + 1) instanceof SyncResponse.Stored
-        && confirmDroppedPrefix();
+    return confirmLocalSize(lastPosition + 1) instanceof SyncResponse.Stored;
   }
 
-  boolean confirmDroppedPrefix() {
-    return droppedPrefix.confirmDroppedPrefix();
+  public List<String> listAwaitedMembers() {
+    return readBacks.listAwaitedMembers();
   }
 
   public SyncResponse confirmRetirement(int clusterId) {
@@ -100,8 +117,10 @@ public final class StoredHistory {
   }
 
   /** Confirms the archive too, on which the retirement of another region relies. */
-  public SyncResponse confirmSize(long ledgerSize) {
-    return droppedPrefix.isArchiveIntact() && droppedPrefix.isReadBackComplete(ledgerSize)
+  public SyncResponse confirmSize(PublicKey requester, long ledgerSize) {
+    return readBacks.isArchiveIntact()
+            && !readBacks.isRecordedPrefixUnavailable(ledgerSize)
+            && readBacks.isReadBackComplete(requester, ledgerSize)
         ? confirmLocalSize(ledgerSize)
         : new SyncResponse.Unavailable();
   }
@@ -111,18 +130,19 @@ public final class StoredHistory {
     if (ledgerSize > ledger.getSize() || !isCompleteVoter.getAsBoolean()) {
       return new SyncResponse.Unavailable();
     }
-    flushRequested |= ledgerSize > durableSize;
-    return ledgerSize > durableSize ? new SyncResponse.Unavailable() : new SyncResponse.Stored();
+    boolean isDurable = ledgerSize <= durableSize && durableRevision == computeRevision();
+    flushRequested |= !isDurable;
+    return isDurable ? new SyncResponse.Stored() : new SyncResponse.Unavailable();
   }
 
   /** Starts at most one flush, however many requests have arrived. */
   public void onTick() {
     if (!isCompleteVoter.getAsBoolean()) {
-      // What a repair fetches is not durable before the next flush.
-      durableSize = 0;
+      incompleteTickCount++;
       flushRequested = false;
     }
-    if (!flushRequested || flushing) {
+    long revision = computeRevision();
+    if (!flushRequested || flushing || !storage.entries().getMissingRanges().isEmpty()) {
       return;
     }
     flushing = true;
@@ -139,8 +159,18 @@ public final class StoredHistory {
                     },
                     flushedSize -> {
                       durableSize = flushedSize;
+                      durableRevision = revision;
                       flushRequested = false;
                       flushing = false;
                     }));
+  }
+
+  /**
+   * Grows with each loss of stored data. A repair is durable only after a flush that follows it.
+   */
+  private long computeRevision() {
+    return incompleteTickCount
+        + storage.entries().getRevision()
+        + storage.proofs().getDamageCount();
   }
 }

@@ -58,6 +58,8 @@ public record SyncFrame(long requestId, SyncMessage message) implements Encodabl
           case RUN_FILTERS -> SyncResponse.RunFilters.decode(reader);
           case RUN_BLOCKS -> SyncResponse.RunBlocks.decode(reader);
           case RUN_SIGNATURE -> SyncResponse.RunSignature.decode(reader);
+          case GET_READ_BACK_SIZE -> SyncRequest.GetReadBackSize.decode(reader);
+          case READ_BACK_SIZE -> new SyncResponse.ReadBackSize(reader.readNonNegativeLong("size"));
           case STORED -> new SyncResponse.Stored();
           case UNAVAILABLE -> new SyncResponse.Unavailable();
         };

@@ -36,10 +36,12 @@ public sealed interface SyncMessage extends Encodable permits SyncRequest, SyncR
     RUN_BLOCKS,
     RUN_PARTITION,
     SEGMENT_ROOTS,
-    RUN_SIGNATURE;
+    RUN_SIGNATURE,
+    GET_READ_BACK_SIZE,
+    READ_BACK_SIZE;
 
     public boolean isRequest() {
-      return compareTo(PROOFS) < 0;
+      return compareTo(PROOFS) < 0 || this == GET_READ_BACK_SIZE;
     }
   }
 

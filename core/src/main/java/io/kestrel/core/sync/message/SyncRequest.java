@@ -7,8 +7,10 @@ import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.command.HistoryStatement;
 import io.kestrel.protocol.command.IdRun;
 import io.kestrel.protocol.command.IdRunStatement;
+import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a replica that is behind asks of a peer. */
 public sealed interface SyncRequest extends SyncMessage {
@@ -332,6 +334,29 @@ public sealed interface SyncRequest extends SyncMessage {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeShort(clusterId);
+    }
+  }
+
+  /**
+   * Asks a voter how much of its region's archive it has verified since a departure.
+   *
+   * @param memberKey the removed member; null for a retirement
+   * @param sequence that member's next sequence number, or the position of the retirement
+   */
+  record GetReadBackSize(@Nullable PublicKey memberKey, long sequence) implements SyncRequest {
+    static GetReadBackSize decode(ByteReader reader) {
+      return new GetReadBackSize(
+          reader.readOptional(PublicKey::decode), reader.readNonNegativeLong("sequence"));
+    }
+
+    @Override
+    public Type getType() {
+      return Type.GET_READ_BACK_SIZE;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeOptional(memberKey).writeLong(sequence);
     }
   }
 }

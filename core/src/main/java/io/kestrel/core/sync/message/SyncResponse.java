@@ -271,6 +271,19 @@ public sealed interface SyncResponse extends SyncMessage {
     public void encode(ByteWriter writer) {}
   }
 
+  /** The archive's first {@code size} entries have been verified since the requested departure. */
+  record ReadBackSize(long size) implements SyncResponse {
+    @Override
+    public Type getType() {
+      return Type.READ_BACK_SIZE;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeLong(size);
+    }
+  }
+
   /** The peer lacks the data, does not know the requester, or is over its budget. */
   record Unavailable() implements SyncResponse {
     @Override
