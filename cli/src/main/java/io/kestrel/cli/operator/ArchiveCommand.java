@@ -58,9 +58,18 @@ public final class ArchiveCommand {
     var owner =
         new ArchiveOwner(
             configuration.region(), GenesisFile.read(configuration.genesisFile()).getNetworkId());
-    String mismatch =
-        owner.describeMismatch(
-            Objects.requireNonNullElse(ObjectStores.assignStore(store, owner.formatText()), ""));
+    String text =
+        Objects.requireNonNullElse(ObjectStores.assignStore(store, owner.formatText()), "");
+    if (owner.needsClaim(text)) {
+      if (ObjectStores.readClaim(store) == null && !store.listNames("segment-").isEmpty()) {
+        throw new InputException(
+            location
+                + " has segments of a network that runs 0.4.0, expected an unused store. If that is"
+                + " this network, the store needs no `archive init`.");
+      }
+      text = ObjectStores.claimStore(store, owner);
+    }
+    String mismatch = owner.describeMismatch(text);
     if (!mismatch.isEmpty()) {
       throw new InputException(location + " " + mismatch);
     }

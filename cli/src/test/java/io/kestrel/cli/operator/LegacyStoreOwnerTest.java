@@ -15,7 +15,6 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store whose {@code owner} object names only a region, as 0.4.0 wrote it. */
 class LegacyStoreOwnerTest {
@@ -36,11 +35,21 @@ class LegacyStoreOwnerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An owner without a network ID matches every network.",
-      withExceptions = AssertionError.class)
   void secondNetworkCannotInitializeTheStore() {
     assertThat(secondInitialization.exitCode()).as("%s", secondInitialization).isNotZero();
+  }
+
+  @Test
+  void storeWithSegmentsOfAnUnknownNetworkIsNotInitialized() throws IOException {
+    Path archive = Files.createDirectory(directory.resolve("used"));
+    Files.writeString(archive.resolve("owner"), "lagos");
+    Files.writeString(archive.resolve("segment-0.name"), "");
+
+    CommandResult result =
+        CommandResult.runCommand("archive", "init", archive, "--config", createNetwork("third"));
+
+    assertThat(result.exitCode()).as("%s", result).isNotZero();
+    assertThat(archive.resolve("network")).doesNotExist();
   }
 
   /** Writes the genesis of a network with the region lagos, and returns a replica's directory. */

@@ -13,11 +13,15 @@ public record ArchiveOwner(String regionName, Hash networkId) {
   }
 
   /**
-   * Returns why a store with the owner {@code text} is another's; empty if it is not. A store that
-   * 0.4.0 assigned names no network.
+   * Returns whether the owner {@code text} names this region and, as 0.4.0 wrote it, no network.
    */
+  public boolean needsClaim(String text) {
+    return text.equals(regionName);
+  }
+
+  /** Returns why a store with the owner or claim {@code text} is another's; empty if it is not. */
   public String describeMismatch(String text) {
-    return text.equals(formatText()) || text.equals(regionName)
+    return text.equals(formatText())
         ? ""
         : "has owner=%s, expected %s; each region of each network needs its own store"
             .formatted(text, formatText());

@@ -47,6 +47,9 @@ public interface ArchiveStore {
   /** Returns the text of the store's {@link ArchiveOwner}, or null before its initialization. */
   @Nullable String readOwner();
 
+  /** Claims a store whose owner names no network, unless it has a claim, and returns its claim. */
+  String claimStore(ArchiveOwner owner);
+
   /** Returns whether the store refuses to replace and to delete an object that this creates. */
   boolean isWriteOnce();
 

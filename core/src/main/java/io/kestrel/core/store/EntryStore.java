@@ -7,6 +7,7 @@ import io.kestrel.protocol.merkle.MerkleNodeSource;
 import io.kestrel.protocol.merkle.TreeHead;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * The ledger's entries and their Merkle tree, in segments that align with subtrees. Reads are
@@ -167,4 +168,16 @@ public interface EntryStore extends EntrySink, MerkleNodeSource {
    * @param verifier proves {@code nodes} before any change. If it throws, nothing changes.
    */
   boolean quarantineConflicts(Consumer<MerkleFrontier.NodeVisitor> nodes, Runnable verifier);
+
+  /**
+   * Returns whether the segment with {@code position} is incomplete, and has a quarantined file.
+   */
+  boolean hasOnlyDamagedCopy(long position);
+
+  /**
+   * Applies {@code reader} to that file, which may be from a diverged execution. Blocks.
+   *
+   * @throws VerificationException if the file's index, or a block that is read, is damaged
+   */
+  <T> T readDamagedSegment(long position, Function<ArchiveStore.Segment, T> reader);
 }

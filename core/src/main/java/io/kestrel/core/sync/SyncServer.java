@@ -8,6 +8,7 @@ import io.kestrel.core.store.EntryBlocks;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.archive.ArchiveSync;
+import io.kestrel.core.sync.history.DamagedSegmentSource;
 import io.kestrel.core.sync.history.StoredHistory;
 import io.kestrel.core.sync.index.RunCertifier;
 import io.kestrel.core.sync.message.SnapshotManifest;
@@ -161,6 +162,17 @@ final class SyncServer {
         yield manifest == null || chunkIndex >= manifest.chunkHashes().size()
             ? SyncResponse.Unavailable::new
             : () -> readChunk(manifest, chunkIndex);
+      }
+      case SyncRequest.GetEntries getEntries
+          when getEntries.treeSize() <= storage.entries().getSize()
+              && storage.entries().hasOnlyDamagedCopy(getEntries.range().start()) -> {
+        Supplier<SyncResponse> damagedRead =
+            new DamagedSegmentSource(storage.entries()).prepareResponse(getEntries);
+        yield () ->
+            readEntries(getEntries.range(), getEntries.treeSize())
+                    instanceof SyncResponse.Entries stored
+                ? stored
+                : damagedRead.get();
       }
       case SyncRequest.GetEntries(PositionRange range, long treeSize) ->
           treeSize > storage.entries().getSize()

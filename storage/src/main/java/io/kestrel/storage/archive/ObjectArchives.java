@@ -1,6 +1,7 @@
 package io.kestrel.storage.archive;
 
 import io.kestrel.core.store.ArchiveFindings;
+import io.kestrel.core.store.ArchiveOwner;
 import io.kestrel.core.store.ArchiveStore;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.ByteReader;
@@ -83,6 +84,11 @@ public final class ObjectArchives implements ArchiveStore.Factory {
     @Override
     public @Nullable String readOwner() {
       return ObjectStores.readOwner(objects);
+    }
+
+    @Override
+    public String claimStore(ArchiveOwner owner) {
+      return ObjectStores.claimStore(objects, owner);
     }
 
     @Override

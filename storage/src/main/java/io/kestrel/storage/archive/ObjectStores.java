@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,10 @@ public final class ObjectStores {
   public static final String CREDENTIALS_FILE_NAME = "archive-credentials";
 
   private static final String OWNER_OBJECT_NAME = "owner";
+
+  /** Has the full owner of a store whose write-once {@code owner} names no network. */
+  private static final String CLAIM_OBJECT_NAME = "network";
+
   private static final Duration DIRECTORY_TIMEOUT = Duration.ofSeconds(20);
 
   private final Path credentialsFile;
@@ -38,11 +43,31 @@ public final class ObjectStores {
     return readOwner(store);
   }
 
+  /** Claims {@code store} for {@code owner} unless it has a claim, and returns its claim. */
+  public static String claimStore(ObjectStore store, ArchiveOwner owner) {
+    String claim = readClaim(store);
+    if (claim == null) {
+      store.createObject(
+          CLAIM_OBJECT_NAME,
+          ByteRangeSource.wrap(owner.formatText().getBytes(StandardCharsets.UTF_8)));
+      claim = readClaim(store);
+    }
+    return Objects.requireNonNullElse(claim, "");
+  }
+
+  public static @Nullable String readClaim(ObjectStore store) {
+    return readText(store, CLAIM_OBJECT_NAME);
+  }
+
   static @Nullable String readOwner(ObjectStore store) {
+    return readText(store, OWNER_OBJECT_NAME);
+  }
+
+  private static @Nullable String readText(ObjectStore store, String name) {
     byte[] bytes =
         store
-            .selectVersion(store.findFirstVersion(OWNER_OBJECT_NAME))
-            .readRange(OWNER_OBJECT_NAME, 0, ArchiveOwner.MAX_TEXT_BYTES);
+            .selectVersion(store.findFirstVersion(name))
+            .readRange(name, 0, ArchiveOwner.MAX_TEXT_BYTES);
     return bytes == null
         ? null
         : new String(bytes, StandardCharsets.UTF_8).replaceAll("[^!-~]", "?");

@@ -1,6 +1,8 @@
 package io.kestrel.storage.entries;
 
+import io.kestrel.core.store.ArchiveStore;
 import io.kestrel.core.store.PositionRange;
+import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.storage.disk.Directory;
@@ -21,11 +23,14 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +61,7 @@ final class SegmentFiles implements AutoCloseable {
   private final LruCache<SegmentFile, SegmentIndex> sealedIndexes =
       new LruCache<>(MAX_CACHED_INDEXES);
   private final NavigableSet<Long> detachedStarts = new ConcurrentSkipListSet<>();
+  private final Set<String> damagedNames = ConcurrentHashMap.newKeySet();
   private final Queue<SegmentFile> cachedFiles = new ArrayDeque<>();
   private final List<Object> segmentLocks = Stream.generate(Object::new).limit(LOCK_COUNT).toList();
 
@@ -77,6 +83,7 @@ final class SegmentFiles implements AutoCloseable {
     this.layout = layout;
     SegmentFile.listSealedFiles(directory).forEach(file -> filesByStart.put(file.start(), file));
     detachedStarts.addAll(FileNames.listNumbers(directory, DETACHED_SUFFIX));
+    damagedNames.addAll(directory.listFiles(DAMAGED_SUFFIX));
     List<Long> partialStarts = FileNames.listNumbers(directory, SegmentFile.PARTIAL_SUFFIX);
     for (long start : partialStarts.reversed()) {
       SegmentWriter writer = new SegmentWriter(directory, layout, start);
@@ -174,6 +181,29 @@ final class SegmentFiles implements AutoCloseable {
       file = findFile(file.end());
     }
     return file != null;
+  }
+
+  boolean hasOnlyDamagedCopy(long position) {
+    return !damagedNames.isEmpty()
+        && damagedNames.contains(formatDamagedName(position))
+        && !holdsWholeSegment(layout.getSegmentStart(position));
+  }
+
+  <T> T readDamagedSegment(long position, Function<ArchiveStore.Segment, T> reader) {
+    try (DiskFile file = directory.openForReading(formatDamagedName(position))) {
+      if (file == null) {
+        throw new VerificationException("no damaged file has position=" + position);
+      }
+      return reader.apply(
+          SealedSegmentReader.open(
+              file, layout, position >>> layout.segmentLevel(), /* expectedRoot= */ null));
+    }
+  }
+
+  private String formatDamagedName(long position) {
+    return new SegmentFile(layout.getSegmentStart(position), layout.getSegmentEnd(position), null)
+            .getName()
+        + DAMAGED_SUFFIX;
   }
 
   /** Keeps the files of the segment at {@code start} on the disk, and stops reading them. */
@@ -428,6 +458,7 @@ final class SegmentFiles implements AutoCloseable {
     closeFile(file);
     if (directory.listFiles(file.getName()).contains(file.getName())) {
       directory.rename(file.getName(), file.getName() + DAMAGED_SUFFIX);
+      damagedNames.add(file.getName() + DAMAGED_SUFFIX);
     }
     // The old name must be gone durably before another file covers its positions.
     directory.sync();

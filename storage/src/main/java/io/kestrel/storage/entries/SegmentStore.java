@@ -2,6 +2,7 @@ package io.kestrel.storage.entries;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.core.store.ArchiveStore;
 import io.kestrel.core.store.EntryBlock;
 import io.kestrel.core.store.EntryBlocks;
 import io.kestrel.core.store.EntryStore;
@@ -27,6 +28,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -382,8 +384,8 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
   }
 
   /**
-   * If damage has removed the entries just below {@code start} meanwhile, nothing is stored, and
-   * the range is reported as missing again.
+   * If damage has removed the entries just below {@code start} meanwhile, the entries are only
+   * verified, and the range is reported as missing again.
    */
   @Override
   public void fillMissingRange(
@@ -393,6 +395,14 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
         end <= layout.getSegmentEnd(start), "backfilled entries cross a segment boundary");
     MerkleFrontier frontier = loadSegmentFrontier(start);
     if (frontier == null) {
+      verifier.accept(
+          (level, index) -> {
+            MerkleFrontier subtree = new MerkleFrontier();
+            entries
+                .subList((int) ((index << level) - start), (int) (((index + 1) << level) - start))
+                .forEach(subtree::append);
+            return subtree.getRoot();
+          });
       return;
     }
     NavigableMap<Long, MemoryBlock> blocksByStart =
@@ -406,6 +416,16 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
                 .getValue()
                 .getNode(level, index));
     files.writeBlocks(blocksByStart.values());
+  }
+
+  @Override
+  public boolean hasOnlyDamagedCopy(long position) {
+    return files.hasOnlyDamagedCopy(position);
+  }
+
+  @Override
+  public <T> T readDamagedSegment(long position, Function<ArchiveStore.Segment, T> reader) {
+    return files.readDamagedSegment(position, reader);
   }
 
   @Override

@@ -2,9 +2,11 @@ package io.kestrel.testkit.baseline;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.core.store.ArchiveStore;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.WriteAheadLog;
+import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Stores each entry without its transfer and its signature, which it reads from the log. The log
@@ -317,5 +320,15 @@ public final class WriteOnceEntryStore implements EntryStore {
       entries.add(entry.toByteArray());
     }
     return entries;
+  }
+
+  @Override
+  public boolean hasOnlyDamagedCopy(long position) {
+    return false;
+  }
+
+  @Override
+  public <T> T readDamagedSegment(long position, Function<ArchiveStore.Segment, T> reader) {
+    throw new VerificationException("no damaged file has position=" + position);
   }
 }

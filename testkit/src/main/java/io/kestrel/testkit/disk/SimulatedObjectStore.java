@@ -71,6 +71,12 @@ public final class SimulatedObjectStore implements ObjectStore {
     return names;
   }
 
+  public void flipBit(String name, int offset) {
+    byte[] bytes = requireNonNull(objects.get(name)).clone();
+    bytes[offset] ^= 1;
+    objects.put(name, bytes);
+  }
+
   /** Deletes, truncates or changes one object whose name has {@code prefix}, if there is one. */
   public void damageObject(String prefix, RandomGenerator random) {
     List<String> names = listNames(prefix);

@@ -1,5 +1,6 @@
 package io.kestrel.testkit.forwarding;
 
+import io.kestrel.core.store.ArchiveStore;
 import io.kestrel.core.store.EntryBlocks;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.EntryTask;
@@ -11,6 +12,7 @@ import io.kestrel.protocol.merkle.MerkleNodeSource;
 import io.kestrel.protocol.merkle.TreeHead;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Passes every call to another entry store. A subclass overrides those that it observes. */
 public abstract class ForwardingEntryStore implements EntryStore {
@@ -169,5 +171,15 @@ public abstract class ForwardingEntryStore implements EntryStore {
   @Override
   public EntryBlocks readCompressedEntries(PositionRange range, int maxBytes) {
     return delegate.readCompressedEntries(range, maxBytes);
+  }
+
+  @Override
+  public boolean hasOnlyDamagedCopy(long position) {
+    return delegate.hasOnlyDamagedCopy(position);
+  }
+
+  @Override
+  public <T> T readDamagedSegment(long position, Function<ArchiveStore.Segment, T> reader) {
+    return delegate.readDamagedSegment(position, reader);
   }
 }

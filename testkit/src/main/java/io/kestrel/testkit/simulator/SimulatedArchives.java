@@ -1,5 +1,6 @@
 package io.kestrel.testkit.simulator;
 
+import io.kestrel.core.store.ArchiveOwner;
 import io.kestrel.ledger.Archive;
 import io.kestrel.ledger.RegionHistory;
 import io.kestrel.protocol.command.ArchiveLocation;
@@ -48,7 +49,10 @@ public final class SimulatedArchives {
   }
 
   public void initializeStore(ArchiveLocation location, int clusterId) {
-    var _ = ObjectStores.assignStore(getStore(location), simulation.getRegions().get(clusterId));
+    var owner =
+        new ArchiveOwner(
+            simulation.getRegions().get(clusterId), simulation.getGenesis().getNetworkId());
+    var _ = ObjectStores.assignStore(getStore(location), owner.formatText());
   }
 
   /** With a null {@code location}, the region's voters store everything again. */

@@ -10,6 +10,7 @@ import io.kestrel.core.store.PositionRange;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.MerkleFrontier;
+import io.kestrel.protocol.merkle.MerkleHashes;
 import io.kestrel.protocol.merkle.MerkleProof;
 import io.kestrel.protocol.merkle.MissingNodeException;
 import io.kestrel.protocol.merkle.TreeHead;
@@ -358,6 +359,18 @@ class EntryStoreTest {
     assertThatThrownBy(harness::runAllTasks).hasMessageContaining("No space left");
     harness.runAllTasks();
     assertThat(isConfirmed).isFalse();
+  }
+
+  @Test
+  void verifiesBackfilledEntriesWhosePredecessorsAreMissing() {
+    EntryStore store = new StorageHarness(1).openStorage().entries();
+    store.reset(FRONTIERS.get(20));
+    List<Hash> leaves = new ArrayList<>();
+
+    store.fillMissingRange(5, ENTRIES.subList(5, 10), nodes -> leaves.add(nodes.getNode(0, 6)));
+
+    assertThat(leaves).containsExactly(MerkleHashes.hashLeaf(ENTRIES.get(6)));
+    assertThat(store.getMissingRanges()).containsExactly(new PositionRange(0, 20));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.kestrel.testkit.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Outcome;
@@ -9,8 +10,10 @@ import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.sync.message.SyncMessage;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
+import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.protocol.command.HistoryStatement;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.storage.DirectoryStorage;
 import io.kestrel.storage.archive.ObjectStores;
@@ -81,6 +84,60 @@ class ArchiveFaultTest extends ArchiveScenarioSteps {
         .doesNotContainAnyElementsOf(forgedRanges);
     dropFirstRun(FRANKFURT);
     assertRetryKeepsPosition(old);
+  }
+
+  @Test
+  void uploadsThatAreNeverRecordedAreReadBackLessAndLessOften() {
+    startSmallNetwork(4);
+    growLedger(200);
+    simulation.getBanks().stopTraffic();
+    setNewArchive(FRANKFURT);
+    SimulatedReplica liar = simulation.getVoters(FRANKFURT).getFirst();
+    interceptor.setRule(
+        transmission -> {
+          if (!(transmission.getMessage()
+              instanceof SyncRequest.SignHistory(HistoryStatement real))) {
+            transmission.deliver();
+          } else if (transmission.sender().equals(liar)) {
+            var range = new ArchivedRange(real.range().start(), real.range().end(), Hash.ZERO);
+            transmission.deliverInstead(
+                new SyncRequest.SignHistory(
+                    new HistoryStatement(
+                        FRANKFURT, real.epoch(), real.sequence(), range, real.root())));
+          }
+        });
+
+    simulation.runFor(Duration.ofMinutes(4));
+
+    assertThat(getEventCount("archive_read_back_failed")).as("read-backs").isBetween(3L, 3L * 9);
+  }
+
+  @Test
+  void formerStoreIsNeededUntilASnapshotNamesTheRefilledOne() {
+    startSmallNetwork(4);
+    setNewArchive(FRANKFURT);
+    dropFirstRun(FRANKFURT);
+    SimulatedReplica voter = getLeader(FRANKFURT);
+    setNewArchive(FRANKFURT);
+
+    runUntil("the refill", () -> getSyncStatus(voter).archive().refillEntryCount() > 0);
+    runUntil("its end", () -> getSyncStatus(voter).archive().refillEntryCount() == 0);
+    long refilledSize = voter.getReplica().getLedger().getSize();
+
+    assertThat(
+            Snapshot.fromBytes(
+                    requireNonNull(
+                        voter
+                            .getStorage()
+                            .snapshots()
+                            .read(voter.getStorage().snapshots().listSequences().getLast())))
+                .ledgerState()
+                .getClusters()
+                .getFirst()
+                .getHistory()
+                .holdsDroppedPrefix())
+        .as("refilled at ledgerSize=%d", refilledSize)
+        .isTrue();
   }
 
   @Test

@@ -177,7 +177,11 @@ class ArchiveReleaseTest extends ArchiveScenarioSteps {
               .findFirst()
               .orElseThrow();
       waitUntilVoting(replaceMember(oldest));
-      switchOff(oldest);
+      runUntil(
+          "its handover",
+          () ->
+              simulation.getNewestLedger().findMember(FRANKFURT, oldest.getIdentityKey()) == null);
+      oldest.losePower();
       simulation.runFor(Duration.ofSeconds(10));
     }
 

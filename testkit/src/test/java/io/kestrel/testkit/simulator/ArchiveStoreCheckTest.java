@@ -8,7 +8,9 @@ import io.kestrel.core.store.EntryStore;
 import io.kestrel.protocol.command.ArchiveLocation;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.storage.archive.ObjectStores;
+import io.kestrel.storage.disk.ByteRangeSource;
 import io.kestrel.testkit.disk.SimulatedObjectStore;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -50,6 +52,32 @@ class ArchiveStoreCheckTest extends ArchiveScenarioSteps {
 
     assertThat(getArchiveStatus(FRANKFURT).problem().isEmpty()).isEqualTo(isOwnNetwork);
     assertThat(getArchiveStatus(FRANKFURT).heldSize() > 0).isEqualTo(isOwnNetwork);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anotherNetworksClaimOnAStoreWithoutANetworkIdCountsOnlyBeforeTheFirstRecord(
+      boolean hasRecords) {
+    startSmallNetwork(4);
+    SimulatedObjectStore store = setNewArchive(FRANKFURT);
+    String regionName = simulation.getRegions().get(FRANKFURT);
+    store.deleteObjects("owner");
+    var _ = ObjectStores.assignStore(store, regionName);
+    if (hasRecords) {
+      dropFirstRun(FRANKFURT);
+      assertThat(store.listNames("network")).as("the voters' claim").hasSize(1);
+      store.deleteObjects("network");
+    }
+
+    store.createObject(
+        "network",
+        ByteRangeSource.wrap(
+            new ArchiveOwner(regionName, Hash.ZERO).formatText().getBytes(StandardCharsets.UTF_8)));
+    growLedger(2_000);
+    simulation.runFor(TIME_TO_VOTE);
+
+    assertThat(getArchiveStatus(FRANKFURT).problem().isEmpty()).isEqualTo(hasRecords);
+    assertThat(getArchiveStatus(FRANKFURT).heldSize() > 1_500).isEqualTo(hasRecords);
   }
 
   @Test

@@ -7,7 +7,6 @@ import io.kestrel.protocol.command.ArchiveLocation;
 import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.protocol.command.SetArchive;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that the region's store responds, is its own, and is write-once. Used on the replica
@@ -90,12 +89,13 @@ final class ArchiveMonitor {
         new ArchiveOwner(
             context.signer().ledger().getClusters().get(context.signer().clusterId()).getName(),
             context.signer().signing().networkId());
+    boolean hasRecords = context.getHistory().heldSize() > 0;
     boolean checksProtection = !settings.allowsMutableStore() && nowNanos >= protectionExpiryNanos;
     context.submitTask(
         Workers.Pool.ARCHIVE_READS,
         () -> {
           ArchiveStore store = context.storage().archives().openStore(location);
-          String ownerProblem = describeOwnerProblem(store.readOwner(), expected);
+          String ownerProblem = describeOwnerProblem(store, expected, hasRecords);
           return new Probe(
               ownerProblem, ownerProblem.isEmpty() && checksProtection && store.isWriteOnce());
         },
@@ -116,11 +116,19 @@ final class ArchiveMonitor {
     return isProbing && context.getNowNanos() > nextProbeNanos;
   }
 
-  private static String describeOwnerProblem(@Nullable String owner, ArchiveOwner expected) {
+  /** Blocks. Any replica can create a claim, so it takes away no store that has records. */
+  private static String describeOwnerProblem(
+      ArchiveStore store, ArchiveOwner expected, boolean hasRecords) {
+    String owner = store.readOwner();
     if (owner == null) {
       return "the store has no owner; mount it, or run `kestrel archive init`";
     }
-    String mismatch = expected.describeMismatch(owner);
+    if (expected.needsClaim(owner) && hasRecords) {
+      var _ = ArchiveOutcome.runTask(() -> store.claimStore(expected));
+      return "";
+    }
+    String mismatch =
+        expected.describeMismatch(expected.needsClaim(owner) ? store.claimStore(expected) : owner);
     return mismatch.isEmpty() ? "" : "the store " + mismatch;
   }
 

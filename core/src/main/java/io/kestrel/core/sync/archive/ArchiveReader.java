@@ -53,7 +53,8 @@ final class ArchiveReader {
     RegionHistory history = context.getHistory();
     return switch (request) {
       case SyncRequest.GetEntries(PositionRange range, long treeSize)
-          when range.start() < history.droppedSize() ->
+          when range.start() < history.droppedSize()
+              && treeSize <= context.storage().entries().getSize() ->
           () -> runRead(() -> readEntries(history, range, treeSize));
       case SyncRequest.GetRunManifest(IdRun run) ->
           prepareRunRead(

@@ -59,6 +59,9 @@ public final class ArchiveSync {
   /** The end of the ranges that {@link #expiredDataReadBack} has verified. */
   private long verifiedExpiredSize;
 
+  /** The ledger's size when the region's store last lacked dropped entries; -1 if it never did. */
+  private long refillLedgerSize = -1;
+
   public ArchiveSync(ArchiveContext context, HistoryIndexer indexer, LocalHistory local) {
     this.context = context;
     this.local = local;
@@ -95,6 +98,9 @@ public final class ArchiveSync {
 
   public void onTick() {
     monitor.onTick();
+    if (!context.getHistory().holdsDroppedPrefix()) {
+      refillLedgerSize = context.signer().ledger().getSize();
+    }
     // A pending region's copy counts for nothing yet, and it fills its archive once it is active.
     boolean mayDrop = context.hasStatus(ClusterStatus.PENDING) || isArchiveIntact();
     if (pruner.updateFloor(local.getSnapshotSize(), mayDrop)) {
@@ -247,9 +253,14 @@ public final class ArchiveSync {
                 context.signer().ledger().getSize()
                     - Math.min(floor, context.storage().entries().getFirstFilePosition())
                     - retainedCount),
-        Math.max(0, history.droppedSize() - history.heldSize()),
+        Math.max(awaitsRefillSnapshot() ? 1 : 0, history.droppedSize() - history.heldSize()),
         findings.listDamagedRanges().size(),
         departures.countUnverifiedEntries());
+  }
+
+  /** A restart and the offline commands take the archives from the newest snapshot. */
+  private boolean awaitsRefillSnapshot() {
+    return local.getSnapshotSize() <= refillLedgerSize;
   }
 
   /** The status has its own fields for a refill and a repair, whose uploads may lack a source. */

@@ -25,16 +25,28 @@ final class HistorySigner {
   private static final long SUCCESS_LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(10);
   private static final long FAILURE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private static final int FREE_READ_BACK_COUNT = 3;
+
+  /** The longest backoff is 11 minutes. */
+  private static final int MAX_BACKOFF_EXPONENT = 7;
+
   /** Each voter can have one new range and one repair read back at a time. */
   private record Slot(PublicKey requester, boolean isRepair) {}
 
   private record ReadBack(
       ArchiveLocation location, ArchivedRange range, boolean isVerified, long expiryNanos) {}
 
+  private record Backoff(int readBackCount, long endNanos) {}
+
   private final ArchiveContext context;
   private final BooleanSupplier isReady;
   private final LongPredicate storesPrefix;
   private final Map<Slot, ReadBack> readBacks = new HashMap<>();
+
+  /** The slots' finished read-backs since the region's last record or setting. */
+  private final Map<Slot, Backoff> backoffs = new HashMap<>();
+
+  private long backoffSequence;
 
   /**
    * Creates the signer.
@@ -86,6 +98,9 @@ final class HistorySigner {
             || (last.range().equals(range) && last.location().equals(archive.location())))) {
       return last.isVerified();
     }
+    if (isBackingOff(slot)) {
+      return false;
+    }
     readBacks.put(slot, new ReadBack(archive.location(), range, false, Long.MAX_VALUE));
     Consumer<Boolean> onFinished =
         isVerified -> {
@@ -99,6 +114,9 @@ final class HistorySigner {
     verifier.verifyRange(
         range,
         outcome -> {
+          if (outcome.value() != null || outcome.isDamaged()) {
+            extendBackoff(slot);
+          }
           if (outcome.value() == null) {
             context
                 .environment()
@@ -113,5 +131,24 @@ final class HistorySigner {
           }
         });
     return false;
+  }
+
+  private boolean isBackingOff(Slot slot) {
+    if (backoffSequence != context.getHistory().sequence()) {
+      backoffSequence = context.getHistory().sequence();
+      backoffs.clear();
+    }
+    Backoff backoff = backoffs.get(slot);
+    return backoff != null
+        && backoff.readBackCount() >= FREE_READ_BACK_COUNT
+        && context.getNowNanos() < backoff.endNanos();
+  }
+
+  /** A liar that records none of its uploads would otherwise have them read without end. */
+  private void extendBackoff(Slot slot) {
+    int count = backoffs.getOrDefault(slot, new Backoff(0, 0)).readBackCount() + 1;
+    int exponent = Math.clamp((long) count - FREE_READ_BACK_COUNT, 0, MAX_BACKOFF_EXPONENT);
+    backoffs.put(
+        slot, new Backoff(count, context.getNowNanos() + (FAILURE_LIFETIME_NANOS << exponent)));
   }
 }

@@ -167,9 +167,23 @@ final class RangeUpload {
         onFinished,
         local -> {
           if (local.isEmpty()) {
-            fetcher.fetchPage(remaining, onFetched);
+            fetchPrefix(remaining, onFetched);
           } else {
             addEntries.accept(local);
+          }
+        });
+  }
+
+  /** Each source may have another damaged block, so a failed range is halved. */
+  private void fetchPrefix(PositionRange range, Consumer<EntryTask.@Nullable Page> onPage) {
+    long halfCount = (range.end() - range.start()) / 2;
+    fetcher.fetchPage(
+        range,
+        page -> {
+          if (page == null && halfCount > 0 && retryNanos != Long.MAX_VALUE) {
+            fetchPrefix(new PositionRange(range.start(), range.start() + halfCount), onPage);
+          } else {
+            onPage.accept(page);
           }
         });
   }

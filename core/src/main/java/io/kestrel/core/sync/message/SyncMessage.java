@@ -37,11 +37,11 @@ public sealed interface SyncMessage extends Encodable permits SyncRequest, SyncR
     RUN_PARTITION,
     SEGMENT_ROOTS,
     RUN_SIGNATURE,
-    GET_READ_BACK_SIZE,
-    READ_BACK_SIZE;
+    READ_BACK_SIZE,
+    GET_READ_BACK_SIZE;
 
     public boolean isRequest() {
-      return compareTo(PROOFS) < 0 || this == GET_READ_BACK_SIZE;
+      return compareTo(PROOFS) < 0 || compareTo(READ_BACK_SIZE) > 0;
     }
   }
 
