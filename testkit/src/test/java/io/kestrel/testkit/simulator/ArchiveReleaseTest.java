@@ -180,7 +180,7 @@ class ArchiveReleaseTest extends ArchiveScenarioSteps {
       runUntil(
           "its handover",
           () ->
-              simulation.getNewestLedger().findMember(FRANKFURT, oldest.getIdentityKey()) == null);
+              simulation.getNewestLedger().findMember(FRANKFURT, oldest.getMember().identityKey()) == null);
       oldest.losePower();
       simulation.runFor(Duration.ofSeconds(10));
     }
