@@ -87,9 +87,6 @@ The scenario `archive` has passed 350 seeds, at about 7 CPU-seconds each. The go
 ## Not done
 
 - Once, on real processes with faults and little CPU, 2,910 of 3,375 old retries got no outcome. That cause is unknown. Ending a `ProofPage` early after 8 archive reads made no difference in the simulator.
-- A new ID matches each archived run's filter once in 2,500 times. By calculation, after a year 0.6% of new IDs wait for the archive, which is 90 look-ups a second at 15,000 transfers/s.
-  At an assumed 60 ms each, one bank gets 66 a second and a voter 266. A second, larger filter on the disk would remove nearly all of them.
 - A past balance follows up to 128 links in sequence, which is seconds on a remote bucket.
 - An upload that takes over 2 s per object makes the next voter upload too.
 - Nothing deletes the objects of abandoned uploads or of liars.
-- The scrub does not run faster before a retirement, so unknown damage can outlive the last other copy.

@@ -8,7 +8,7 @@
 
 **Fix.** Before a deletion, f + 1 voters of every other region must confirm the prefix, which needs an intact archive if they have dropped any of it. `OVERDUE` counts from the disk's first entry, so it shows a deletion that waits. The manual's sentence was also mistaken about a store that is full but readable, and about a region that has dropped nothing: both still serve their entries.
 
-**What remains.** A joiner fetches nothing below the ledger's floor, which rises by records alone.
+[A later fix](replacement-drops-while-store-is-down.md) covers replacements, and a region that has dropped nothing.
 
 **Cost.** A region deletes nothing while another is unreachable, has damage, or reads its archive back.
 

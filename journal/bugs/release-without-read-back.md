@@ -12,6 +12,6 @@
 
 **What remains.** A voter of 0.4.0 confirms without a read-back, so the rule holds once a region is upgraded.
 
-**Cost.** Each voter reads the dropped prefix once per retirement, and once per removal of a silent voter if every region has dropped entries: 83 minutes for 500 GB at 100 MB/s (computed). A restart begins an unfinished read-back again. Only the release waits, but so does that of any voter of the region that is removed meanwhile. A running voter's replacement reads at most the few ranges that it had yet to delete. After the upgrade, a network with an earlier retirement reads its archives once.
+**Cost.** Each voter reads the dropped prefix once per retirement, and once per removal of a silent voter if every region has dropped entries: 83 minutes for 500 GB at 100 MB/s (computed). Only the release waits, but so does that of any voter of the region that is removed meanwhile. A running voter's replacement reads at most the few ranges that it had yet to delete. After the upgrade, a network with an earlier retirement reads its archives once.
 
 **Test.** `ArchiveReleaseTest`, and two mutations.

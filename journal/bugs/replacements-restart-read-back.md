@@ -8,8 +8,8 @@
 
 **Fix.** A read-back continues while it serves any listed removal. It still counts only for those that precede its start.
 
-**What remains.** A joiner starts its own read-back. A region that replaces all but f of its voters within one read-back must pause its rotation for the release.
+**Second fix.** A joiner still started its own read-back, so a region that replaced its voters faster than one could read never finished. Progress is now kept per departure and across restarts, and a voter continues from the size that f + 1 others report for that departure. The request needs rules version 5.
 
-**Cost.** None.
+**Cost.** One small request to each voter per second, during a read-back.
 
-**Test.** `ArchiveReleaseTest.replacementOfARunningVoterDoesNotRestartTheReadBack`.
+**Test.** `ArchiveReleaseTest.replacementOfARunningVoterDoesNotRestartTheReadBack` and `silentVoterIsReleasedWhileEachVoterIsReplacedWithinOneReadBack`.

@@ -8,8 +8,10 @@
 
 **Fix.** `archive init` writes the name and the network ID, and both it and the voters compare them.
 
-**What remains.** A store that 0.4.0 assigned names no network, and its `owner` is write-once. A second object would let one liar claim it for another network.
+A store that 0.4.0 assigned names no network, and its `owner` is write-once. The first network that initializes or uses it now creates a second object, `network`. `archive init` refuses an unclaimed store that has segments. One liar could create that object too, so voters ignore it once their ledger has a record in the store.
+
+**What remains.** A second network that skips `archive init` can still use a store whose first network has no replica of this release yet.
 
 **Cost.** A replica of 0.4.0 refuses a store that this release has assigned, so upgrade a region before it gets a new store.
 
-**Test.** `ArchiveStoreCheckTest.storeIsUsedOnlyByTheNetworkThatItNames` and `ArchiveHealthTest`. `LegacyStoreOwnerTest` is an expected failure for what remains; no fix of it was tried.
+**Test.** `ArchiveStoreCheckTest.storeIsUsedOnlyByTheNetworkThatItNames` and `anotherNetworksClaimOnAStoreWithoutANetworkIdCountsOnlyBeforeTheFirstRecord`, `ArchiveHealthTest`, `LegacyStoreOwnerTest`.

@@ -138,6 +138,8 @@ public interface IdStore extends EntrySink {
   /** Durably replaces a local run with a remote one. Blocks. */
   void deleteBlocks(IdRun run);
 
+  SecondFilterStore getSecondFilters();
+
   /** Durably deletes a run. Blocks. */
   void deleteRun(IdRun run);
 

@@ -91,6 +91,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StateSync implements ExecutionListener {
   private static final long TICK_NANOS = 2 * Scheduler.TICK_NANOS;
+  private static final long MAX_CURRENT_CUT_AGE_MILLIS = TimeUnit.MINUTES.toMillis(1);
 
   private final Genesis genesis;
   private final PublicKey identityKey;
@@ -130,6 +131,7 @@ public final class StateSync implements ExecutionListener {
   private final PendingRegionConnector pendingRegionConnector;
 
   private long previousCutLedgerSize;
+  private long lastCutMillis;
   private boolean diverged;
 
   /** The caller adds the new instance to the listeners of {@code executor}. */
@@ -424,6 +426,7 @@ public final class StateSync implements ExecutionListener {
   public void onCutExecuted(BatchHeader cut, boolean endsNetworkEpoch) {
     catchUp.onProgress();
     handover.recordRole();
+    lastCutMillis = cut.timestampMillis();
     if (ledger.getSize() != previousCutLedgerSize) {
       previousCutLedgerSize = ledger.getSize();
       throttle.recordCutDelay(scheduler.getWallClockMillis() - cut.timestampMillis());
@@ -527,6 +530,11 @@ public final class StateSync implements ExecutionListener {
     @Override
     public boolean confirmSize(long size) {
       return storedHistory.confirmLocalSize(size) instanceof SyncResponse.Stored;
+    }
+
+    @Override
+    public boolean isCurrent() {
+      return scheduler.getWallClockMillis() - lastCutMillis < MAX_CURRENT_CUT_AGE_MILLIS;
     }
 
     @Override

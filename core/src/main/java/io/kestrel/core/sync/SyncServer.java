@@ -199,6 +199,7 @@ final class SyncServer {
                   storage.idIndex().readPartition(run, partition), SyncResponse.RunPartition::new);
       case SyncRequest.SignHistory(HistoryStatement statement) ->
           archiveSync.prepareSignature(requester, statement);
+      case SyncRequest.GetSecondFilters getFilters -> archiveSync.prepareSecondFilters(getFilters);
       case SyncRequest.GetSegmentRoots getRoots -> archiveSync.prepareRoots(getRoots);
       case SyncRequest.GetBalancePart getPart -> archiveSync.prepareBalancePart(getPart);
       case SyncRequest.ConfirmEpochStored(long epoch) -> {

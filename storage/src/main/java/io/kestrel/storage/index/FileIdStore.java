@@ -7,6 +7,7 @@ import io.kestrel.core.store.PackedEntries;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.RangeSet;
 import io.kestrel.core.store.RunManifest;
+import io.kestrel.core.store.SecondFilterStore;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.command.IdRun;
@@ -56,6 +57,7 @@ public final class FileIdStore implements IdStore, AutoCloseable {
   private final EntryReader entries;
   private final IndexCatalog catalog;
   private final RunBuilder builder;
+  private final SecondFilterFiles secondFilters;
   private final WriteQueue stateQueue;
   private final Executor replicaThread;
 
@@ -76,6 +78,7 @@ public final class FileIdStore implements IdStore, AutoCloseable {
     catalog =
         new IndexCatalog(directory, new IdTable(Long.MAX_VALUE, Long.MAX_VALUE, hashSeed, null));
     builder = new RunBuilder(catalog, layout, nodes, hashSeed);
+    secondFilters = new SecondFilterFiles(directory);
     stateQueue = threads.createQueue("id-index");
     replicaThread = threads.replicaThread();
   }
@@ -120,7 +123,7 @@ public final class FileIdStore implements IdStore, AutoCloseable {
 
   @Override
   public Lookup findKeys(List<TransferKey> keys, RangeSet excluded, int maxReadCount) {
-    KeyLookup lookup = new KeyLookup(keys, maxReadCount);
+    KeyLookup lookup = new KeyLookup(keys, maxReadCount, secondFilters);
     builder.recordQueriedBanks(lookup.rows);
     Lookup result =
         catalog.readView(view -> lookup.searchView(view, builder.listSummaries(), excluded));
@@ -345,6 +348,11 @@ public final class FileIdStore implements IdStore, AutoCloseable {
       writer.writeFilter(partition, filter);
     }
     catalog.replaceWithFilters(local, writer);
+  }
+
+  @Override
+  public SecondFilterStore getSecondFilters() {
+    return secondFilters;
   }
 
   @Override

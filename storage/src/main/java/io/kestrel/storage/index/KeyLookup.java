@@ -3,6 +3,7 @@ package io.kestrel.storage.index;
 import io.kestrel.core.store.IdRows;
 import io.kestrel.core.store.IdStore;
 import io.kestrel.core.store.RangeSet;
+import io.kestrel.core.store.RunManifest;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.transfer.TransferKey;
@@ -21,6 +22,7 @@ final class KeyLookup {
   final long[] rows;
   private final long[] positions;
   private final int maxReadCount;
+  private final SecondFilterFiles secondFilters;
   private final Map<Integer, Integer> readCountsByBankId = new HashMap<>();
   private final List<IdStore.RemoteRead> remoteReads = new ArrayList<>();
   private final List<RunFile> damagedRuns = new ArrayList<>();
@@ -28,7 +30,8 @@ final class KeyLookup {
   /** The only keys that {@code positions} can have. */
   private record Candidates(RangeSet positions, RunFile.Probe probe) {}
 
-  KeyLookup(List<TransferKey> keys, int maxReadCount) {
+  KeyLookup(List<TransferKey> keys, int maxReadCount, SecondFilterFiles secondFilters) {
+    this.secondFilters = secondFilters;
     this.keys = keys;
     this.maxReadCount = maxReadCount;
     rows = IdRows.encodeKeys(keys);
@@ -45,8 +48,7 @@ final class KeyLookup {
       RangeSet required = view.unindexedPositions.computeDifference(excluded);
       for (RunFile run : view.remoteRuns) {
         if (required.overlapsRange(run.getRange())) {
-          probeRun(
-              run, probe, index -> remoteReads.add(new IdStore.RemoteRead(run.manifest, index)));
+          probeRun(run, probe, index -> addRemoteRead(run.manifest, index));
         }
       }
     }
@@ -95,9 +97,26 @@ final class KeyLookup {
     if (TransferIdIndex.isAbsent(positions[index])) {
       int offset = index * IdRows.WORD_COUNT;
       positions[index] =
-          readCountsByBankId.merge(keys.get(index).bankId(), 1, Integer::sum) > maxReadCount
+          !tryRead(index)
               ? TransferIdIndex.UNRESOLVED
               : run.manifest.findPosition(rows, offset, run.reader.readBlock(rows, offset));
     }
+  }
+
+  private void addRemoteRead(RunManifest run, int index) {
+    boolean isExcluded =
+        secondFilters.hasFilters(run.getRun())
+            && tryRead(index)
+            && secondFilters.excludesKey(run, rows, index * IdRows.WORD_COUNT);
+    if (!isExcluded) {
+      remoteReads.add(new IdStore.RemoteRead(run, index));
+    }
+  }
+
+  /**
+   * Counts a disk read for the bank of the key at {@code index}, and returns whether it is allowed.
+   */
+  private boolean tryRead(int index) {
+    return readCountsByBankId.merge(keys.get(index).bankId(), 1, Integer::sum) <= maxReadCount;
   }
 }

@@ -86,7 +86,7 @@ final class ArchiveMutations {
             "released"),
         new Mutation(
             "archive: one voter's balance index counts",
-            "core.sync.archive.BalanceIndexBackfill",
+            "core.sync.archive.PartVote",
             ">= configuration.getWeakQuorumSize()",
             ">= 1",
             Detector.create(

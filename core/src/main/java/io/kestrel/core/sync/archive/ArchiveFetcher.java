@@ -4,6 +4,7 @@ import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.EntryTask;
 import io.kestrel.core.store.PositionRange;
+import io.kestrel.core.store.RunManifest;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.core.sync.request.FastestPeerClient;
@@ -72,8 +73,21 @@ final class ArchiveFetcher {
         });
   }
 
+  /** Fetches the verified filter, directory and rows of a partition, or null. */
+  void fetchPartition(
+      RunManifest manifest, int partition, Consumer<byte @Nullable []> onPartition) {
+    fetchResponse(
+        new SyncRequest.GetRunPartition(manifest.getRun(), partition),
+        response -> {
+          byte[] bytes = response.requireType(SyncResponse.RunPartition.class).bytes();
+          manifest.verifyPartition(partition, bytes);
+          return bytes;
+        },
+        onPartition);
+  }
+
   /** {@code onResult} receives the first verified value, or null once each source has failed. */
-  <T> void fetchResponse(
+  private <T> void fetchResponse(
       SyncRequest request, Function<SyncResponse, T> verifier, Consumer<@Nullable T> onResult) {
     new Fetch<>(request, verifier, onResult).start();
   }

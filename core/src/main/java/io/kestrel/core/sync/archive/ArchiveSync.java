@@ -32,6 +32,9 @@ public final class ArchiveSync {
     /** Returns whether that is durable up to {@code size}. Otherwise it may start a flush. */
     boolean confirmSize(long size);
 
+    /** Returns whether its last executed cut is recent by its own clock. */
+    boolean isCurrent();
+
     long getSnapshotSize();
 
     long countMissingEntries();
@@ -52,6 +55,7 @@ public final class ArchiveSync {
   private final RootBackfill roots;
   private final BalanceIndexBackfill balances;
   private final TopologyEntries topologyEntries;
+  private final SecondFilterBackfill secondFilters;
 
   /** Covers what this disk holds below the floor, once this replica has left. */
   private final PrefixReadBack expiredDataReadBack;
@@ -72,10 +76,10 @@ public final class ArchiveSync {
     departures = new DepartureCheck(context, reader, findings, this::isArchiveIntact);
     expiredDataReadBack = new PrefixReadBack(context, reader);
     signer = new HistorySigner(context, this::isReady, local::confirmSize);
-    certifier =
-        new HistoryCertifier(
-            context,
-            new ArchiveFetcher(context, reader, monitor, Topic.BULK_SYNC, BULK_READ_TIMEOUT_NANOS));
+    ArchiveFetcher bulkFetcher =
+        new ArchiveFetcher(context, reader, monitor, Topic.BULK_SYNC, BULK_READ_TIMEOUT_NANOS);
+    certifier = new HistoryCertifier(context, bulkFetcher);
+    secondFilters = new SecondFilterBackfill(context, bulkFetcher, local::isCurrent);
     pruner = new HistoryPruner(context, reader);
     roots = new RootBackfill(context, indexer);
     balances = new BalanceIndexBackfill(context, local::countMissingEntries);
@@ -118,6 +122,9 @@ public final class ArchiveSync {
     }
     if (roots.isComplete()) {
       balances.startNextSteps();
+    }
+    if (local.isComplete()) {
+      secondFilters.startNextRun();
     }
     boolean isReady = isReady();
     if (isReady) {
@@ -227,6 +234,10 @@ public final class ArchiveSync {
 
   public Supplier<SyncResponse> prepareRoots(SyncRequest.GetSegmentRoots request) {
     return () -> RootBackfill.readRoots(context, request);
+  }
+
+  public Supplier<SyncResponse> prepareSecondFilters(SyncRequest.GetSecondFilters request) {
+    return () -> SecondFilterBackfill.readPart(context.storage().idIndex(), request);
   }
 
   /** The index of an incomplete replica may have summed entries that it will refute. */

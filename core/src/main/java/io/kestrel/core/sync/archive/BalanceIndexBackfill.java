@@ -1,27 +1,18 @@
 package io.kestrel.core.sync.archive;
 
-import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.BalanceIndex;
 import io.kestrel.core.store.EntryTask;
 import io.kestrel.core.sync.message.SnapshotManifest;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
-import io.kestrel.core.sync.request.RequestOutcome;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.codec.ByteWriter;
-import io.kestrel.protocol.crypto.Domain;
-import io.kestrel.protocol.crypto.Hash;
-import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
-import io.kestrel.protocol.membership.Voter;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * that index lacks, it reads the archive. Used on the replica thread.
  */
 final class BalanceIndexBackfill {
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Indexing fewer segments takes a few seconds. */
@@ -66,10 +57,7 @@ final class BalanceIndexBackfill {
   /** Runs on a worker. */
   static SyncResponse readPart(BalanceIndex index, SyncRequest.GetBalancePart request) {
     byte[] bytes = index.readSavedPart(request.isState(), request.offset(), request.length());
-    if (bytes == null) {
-      return new SyncResponse.Unavailable();
-    }
-    return new SyncResponse.Chunk(request.isHashOnly() ? computeHash(bytes).toBytes() : bytes);
+    return PartVote.createResponse(bytes, request.isHashOnly());
   }
 
   void startNextSteps() {
@@ -113,8 +101,10 @@ final class BalanceIndexBackfill {
             Math.min(
                 SnapshotManifest.CHUNK_SIZE_BYTES,
                 isState ? Long.MAX_VALUE : totalSampleBytes - offset);
-    new PartVote(selectConfiguration(), bytes -> storePart(bytes, length))
-        .sendRequests(isState, offset, length);
+    new PartVote(context, selectConfiguration(), bytes -> storePart(bytes, length))
+        .sendRequests(
+            failureCount,
+            isHashOnly -> new SyncRequest.GetBalancePart(isState, offset, length, isHashOnly));
   }
 
   /**
@@ -184,64 +174,5 @@ final class BalanceIndexBackfill {
     totalSampleBytes = -1;
     copiedSampleBytes = 0;
     retryNanos = context.getNowNanos() + RETRY_DELAY_NANOS;
-  }
-
-  private static Hash computeHash(byte[] bytes) {
-    return Hash.compute(Domain.BALANCE_INDEX_PART, bytes);
-  }
-
-  /** Asks one voter for a part, and the others for its hash. */
-  private final class PartVote {
-    private final Configuration configuration;
-    private final Consumer<byte @Nullable []> onFinished;
-    private final List<ByteBuffer> hashes = new ArrayList<>();
-    private byte[] part = new byte[0];
-    private @Nullable ByteBuffer partHash;
-    private int pendingCount;
-    private boolean isFinished;
-
-    PartVote(Configuration configuration, Consumer<byte @Nullable []> onFinished) {
-      this.configuration = configuration;
-      this.onFinished = onFinished;
-    }
-
-    void sendRequests(boolean isState, long offset, int length) {
-      List<PublicKey> voters =
-          configuration.voters().reversed().stream()
-              .map(Voter::getIdentityKey)
-              .filter(key -> !key.equals(context.signer().identityKey()))
-              .toList();
-      pendingCount = voters.size();
-      for (PublicKey voter : voters) {
-        boolean isSource = voter.equals(voters.get(failureCount % voters.size()));
-        context
-            .client()
-            .sendRequest(
-                voter,
-                Topic.BULK_SYNC,
-                new SyncRequest.GetBalancePart(isState, offset, length, !isSource),
-                TIMEOUT_NANOS,
-                response -> response.requireType(SyncResponse.Chunk.class).bytes(),
-                outcome -> recordOutcome(isSource, outcome));
-      }
-    }
-
-    private void recordOutcome(boolean isSource, RequestOutcome<byte[]> outcome) {
-      pendingCount--;
-      if (outcome instanceof RequestOutcome.Verified<byte[]> verified) {
-        hashes.add(
-            ByteBuffer.wrap(isSource ? computeHash(verified.value()).toBytes() : verified.value()));
-        if (isSource) {
-          part = verified.value();
-          partHash = hashes.getLast();
-        }
-      }
-      boolean isAgreed =
-          Collections.frequency(hashes, partHash) >= configuration.getWeakQuorumSize();
-      if (!isFinished && (isAgreed || pendingCount == 0)) {
-        isFinished = true;
-        onFinished.accept(isAgreed ? part : null);
-      }
-    }
   }
 }

@@ -155,7 +155,7 @@ final class HistoryPruner {
   private void deleteRun(Archive archive, IdRun finalRun, Runnable next) {
     ArchivedRange range = requireNonNull(archive.findRange(finalRun.end() - 1));
     RunManifest manifest = index.findManifest(finalRun);
-    if (manifest != null) {
+    if (manifest != null && index.getSecondFilters().hasFilters(finalRun)) {
       Runnable deletion =
           () -> {
             if (finalRun.end() <= entries.getRetentionFloor()) {

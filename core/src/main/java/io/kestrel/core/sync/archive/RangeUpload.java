@@ -5,8 +5,6 @@ import io.kestrel.core.store.ArchiveStore;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.EntryTask;
 import io.kestrel.core.store.PositionRange;
-import io.kestrel.core.sync.message.SyncRequest;
-import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.command.ArchiveLocation;
 import io.kestrel.protocol.command.ArchivedRange;
@@ -19,7 +17,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -211,21 +208,13 @@ final class RangeUpload {
                 _ -> copyPartitions(group, partition + 1, content, onFinished));
           }
         };
-    Function<SyncResponse, byte[]> verifier =
-        response -> {
-          byte[] bytes = response.requireType(SyncResponse.RunPartition.class).bytes();
-          run.manifest().verifyPartition(partition, bytes);
-          return bytes;
-        };
     runStep(
         () -> Optional.ofNullable(context.storage().idIndex().readPartition(id, partition)),
         onFinished,
         local ->
             local.ifPresentOrElse(
                 bytes -> onRead.accept(bytes),
-                () ->
-                    fetcher.fetchResponse(
-                        new SyncRequest.GetRunPartition(id, partition), verifier, onRead)));
+                () -> fetcher.fetchPartition(run.manifest(), partition, onRead)));
   }
 
   private void createObject(String key, byte[] content, Consumer<String> onFinished) {

@@ -60,6 +60,7 @@ public record SyncFrame(long requestId, SyncMessage message) implements Encodabl
           case RUN_SIGNATURE -> SyncResponse.RunSignature.decode(reader);
           case GET_READ_BACK_SIZE -> SyncRequest.GetReadBackSize.decode(reader);
           case READ_BACK_SIZE -> new SyncResponse.ReadBackSize(reader.readNonNegativeLong("size"));
+          case GET_SECOND_FILTERS -> SyncRequest.GetSecondFilters.decode(reader);
           case STORED -> new SyncResponse.Stored();
           case UNAVAILABLE -> new SyncResponse.Unavailable();
         };

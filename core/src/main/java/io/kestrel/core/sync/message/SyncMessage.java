@@ -38,7 +38,8 @@ public sealed interface SyncMessage extends Encodable permits SyncRequest, SyncR
     SEGMENT_ROOTS,
     RUN_SIGNATURE,
     READ_BACK_SIZE,
-    GET_READ_BACK_SIZE;
+    GET_READ_BACK_SIZE,
+    GET_SECOND_FILTERS;
 
     public boolean isRequest() {
       return compareTo(PROOFS) < 0 || compareTo(READ_BACK_SIZE) > 0;

@@ -359,4 +359,22 @@ public sealed interface SyncRequest extends SyncMessage {
       writer.writeOptional(memberKey).writeLong(sequence);
     }
   }
+
+  /** Asks for the second filters of up to 8 partitions of an archived ID run, or for their hash. */
+  record GetSecondFilters(IdRun run, int firstPartition, boolean isHashOnly)
+      implements SyncRequest {
+    static GetSecondFilters decode(ByteReader reader) {
+      return new GetSecondFilters(IdRun.decode(reader), reader.readShort(), reader.readBoolean());
+    }
+
+    @Override
+    public Type getType() {
+      return Type.GET_SECOND_FILTERS;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.write(run).writeShort(firstPartition).writeBoolean(isHashOnly);
+    }
+  }
 }

@@ -1,0 +1,126 @@
+package io.kestrel.testkit.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kestrel.client.Outcome;
+import io.kestrel.client.TransferReceipt;
+import io.kestrel.core.store.IdRows;
+import io.kestrel.core.store.IdStore;
+import io.kestrel.core.store.RunFilter;
+import io.kestrel.core.store.RunManifest;
+import io.kestrel.core.store.TransferIdIndex;
+import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.protocol.transfer.TransferKey;
+import io.kestrel.storage.DirectoryStorage;
+import io.kestrel.storage.disk.Directory;
+import io.kestrel.storage.disk.DiskFile;
+import io.kestrel.testkit.disk.SimulatedObjectStore;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A new ID matches the filter of an archived run, while no archive is reachable. */
+@Execution(ExecutionMode.CONCURRENT)
+class ArchivedFilterMatchTest extends ArchiveScenarioSteps {
+  private TransferReceipt oldReceipt;
+  private SimulatedObjectStore store;
+
+  @BeforeEach
+  void archiveFirstRun() {
+    oldReceipt = startSmallNetwork(4);
+    store = setNewArchive(FRANKFURT);
+    dropFirstRun(FRANKFURT);
+    simulation.getBanks().stopTraffic();
+    simulation.runFor(TIME_TO_VOTE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void newIdIsPaid(boolean replacesVoters) {
+    store.setDown(true);
+    for (SimulatedReplica voter :
+        replacesVoters ? simulation.getVoters(FRANKFURT) : List.<SimulatedReplica>of()) {
+      waitUntilVoting(replaceMember(voter));
+      switchOff(voter);
+      simulation.runFor(Duration.ofSeconds(2));
+    }
+
+    assertMatchingIdIsPaid();
+    store.setDown(false);
+    assertRetryKeepsPosition(oldReceipt);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void lostOrDamagedSecondFiltersHideNoIdAndAreBuiltAgain(boolean isLost) {
+    for (SimulatedReplica voter : simulation.getVoters(FRANKFURT)) {
+      Directory directory =
+          voter.getDisk().getRoot().openSubdirectory(DirectoryStorage.ID_INDEX_DIRECTORY);
+      for (String name : directory.listFiles(".second")) {
+        try (DiskFile file = directory.openForWriting(name)) {
+          file.write(0, new byte[(int) file.getSize()], (int) file.getSize());
+        }
+        if (isLost) {
+          directory.delete(name);
+        }
+      }
+      restartReplica(voter);
+      waitUntilVoting(voter);
+      assertThat(
+              voter
+                  .getStorage()
+                  .idIndex()
+                  .findPositions(
+                      List.of(TransferKey.create(BANK_ID, oldReceipt.getTransfer().id()))))
+          .doesNotContain(TransferIdIndex.ABSENT);
+    }
+
+    assertRetryKeepsPosition(oldReceipt);
+    simulation.runFor(TIME_TO_VOTE);
+    store.setDown(true);
+    assertMatchingIdIsPaid();
+  }
+
+  private void assertMatchingIdIsPaid() {
+    IdStore index = getLeader(FRANKFURT).getStorage().idIndex();
+    RunManifest manifest =
+        requireNonNull(
+            index.findManifest(simulation.getNewestLedger().getCertifiedRuns().runs().getFirst()));
+    byte[] filters =
+        requireNonNull(
+            index.readFilters(manifest.getRun(), 0, manifest.getHeader().getPartitionCount()));
+    long[] words = MemorySegment.ofArray(filters).toArray(RunFilter.WORD);
+    RandomGenerator random = new SplittableRandom(1);
+    UUID id =
+        Stream.generate(() -> new UUID(random.nextLong(), random.nextLong()))
+            .filter(candidate -> matchesFilter(manifest, words, candidate))
+            .findFirst()
+            .orElseThrow();
+
+    Transfer old = oldReceipt.getTransfer();
+    Outcome outcome = awaitResult(simulation.getBanks().submit(BANK_ID, old.withId(id)));
+
+    assertThat(outcome).isInstanceOf(Outcome.Saved.class);
+  }
+
+  private static boolean matchesFilter(RunManifest manifest, long[] words, UUID id) {
+    RunManifest.Header header = manifest.getHeader();
+    long[] key = IdRows.encodeKeys(List.of(TransferKey.create(BANK_ID, id)));
+    int partition = manifest.findPartition(key, 0);
+    long keyHash = IdRows.computeKeyHash(header.computeSalt(), key, 0);
+    long offset =
+        header.getFilterOffset(partition)
+            + RunFilter.selectLineOffset(keyHash, header.getFilterBytes(partition));
+    return RunFilter.mayContainKey(keyHash, words, (int) offset / Long.BYTES);
+  }
+}
