@@ -180,7 +180,8 @@ class ArchiveReleaseTest extends ArchiveScenarioSteps {
       runUntil(
           "its handover",
           () ->
-              simulation.getNewestLedger().findMember(FRANKFURT, oldest.getMember().identityKey()) == null);
+              simulation.getNewestLedger().findMember(FRANKFURT, oldest.getMember().identityKey())
+                  == null);
       oldest.losePower();
       simulation.runFor(Duration.ofSeconds(10));
     }
