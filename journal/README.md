@@ -144,6 +144,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The cost of cold code](cold-code.md)
 - [The CPU time of the peak](cpu-at-peak.md)
 - [Accounting for 12 cores](cpu-accounting.md)
+- [Where the time goes](where-time-goes.md)
 - [JVM start](jvm-start.md)
 - [The start of a command](cli-start.md)
 - [Each feature through each interface](interface-timings.md)
@@ -160,6 +161,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Which documented caveats are bugs](documented-limits.md)
 - [Races in the tests on real processes](test-races.md)
 - [Review of changed tests](test-changes.md)
+- [Restoring the fault tests that 0.4.0 loosened](restored-tests.md)
 - [What the code assumes of its libraries](library-assumptions.md)
 - [Review of the protocol code](review.md)
 - [Design review](design-review.md)
