@@ -8,8 +8,9 @@
 
 **Fix.** A read asks only for the revision, and all share one download. That reads all pages at once, in ranges that it takes from the previous directory, or from its own attempt that mixed revisions.
 
-**What remains.** A download still needs one round trip, and the transfer time of all pages, without a change. Sending only the changed entries would need a new call.
+That download still needed one round trip, and the transfer time of all pages, without a change. A replica now keeps the 16 revisions that were read most recently, and the client asks for the revision of its first call.
+Replicas of 0.4.0 ignore that field, and the client then repeats the download as before.
 
-**Cost.** One more round trip after each change.
+**Cost.** One more round trip after each change, and at most 4 MiB of references in a replica.
 
-**Test.** `DirectoryTest.concurrentReadsShareOneDownload` and `readsSeveralPagesAndKeepsThemInASnapshot`. No test in the suites covers the rate of changes.
+**Test.** `DirectoryTest.concurrentReadsShareOneDownload`, `readsSeveralPagesAndKeepsThemInASnapshot` and `downloadEndsWithOneRevisionAlthoughTheDirectoryChangesBetweenItsPages`.

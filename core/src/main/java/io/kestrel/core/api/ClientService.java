@@ -278,6 +278,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
   @Override
   public void onRestored() {
     router.submissions().onRestored();
+    router.directoryReads().onRestored();
     dropRevokedAccess();
     advanceCheckpoint(/* selected= */ true);
     router.steps().onExecutionAdvanced();

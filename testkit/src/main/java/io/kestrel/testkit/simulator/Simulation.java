@@ -1,5 +1,6 @@
 package io.kestrel.testkit.simulator;
 
+import io.kestrel.client.transport.FrameTransport;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.RegionConnection;
@@ -273,6 +274,14 @@ public final class Simulation {
 
   RegionConnection openCustomConnection(
       String name, int clusterId, UnaryOperator<RegionConnection.Builder> configure) {
+    return openCustomConnection(name, clusterId, configure, transport -> transport);
+  }
+
+  RegionConnection openCustomConnection(
+      String name,
+      int clusterId,
+      UnaryOperator<RegionConnection.Builder> configure,
+      UnaryOperator<FrameTransport> wrapTransport) {
     Host host = new Host(name, regions.get(clusterId));
     SimulatedProcess process =
         new SimulatedProcess(
@@ -288,7 +297,7 @@ public final class Simulation {
             Runnable::run,
             FastSignatureScheme.INSTANCE,
             splitRandom(),
-            new SimulatedClientTransport(this, host, process),
+            wrapTransport.apply(new SimulatedClientTransport(this, host, process)),
             log.createDiagnostics(name));
     List<String> seeds =
         getReplicas(clusterId).stream().map(replica -> replica.getMember().apiAddress()).toList();

@@ -1,5 +1,11 @@
 package io.kestrel.testkit.simulator;
 
+import java.util.Queue;
+import java.util.ArrayDeque;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.api.ClientFrame;
+import io.kestrel.client.transport.FrameStream;
+import io.kestrel.client.Signer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.BankClient;
@@ -60,14 +66,7 @@ class DirectoryTest {
 
   @Test
   void readsSeveralPagesAndKeepsThemInASnapshot() {
-    for (int bankId : List.of(0, 1, 2, 3, 4, 5)) {
-      setEntry(
-          bankId,
-          IntStream.range(0, DirectoryEntry.MAX_AGENT_COUNT)
-              .mapToObj(index -> AgentId.parse("USABA:" + bankId + "-" + index))
-              .toList(),
-          (long) bankId);
-    }
+    fillSeveralPages();
     Ledger restored =
         new Ledger(simulation.getGenesis(), FastSignatureScheme.INSTANCE, (_, _, _) -> {});
     restored.restore(
@@ -99,6 +98,75 @@ class DirectoryTest {
     assertThat(directories)
         .allSatisfy(directory -> assertThat(directory).isSameAs(directories.getFirst()));
     assertThat(directories.getFirst().findEntry(HEAD_OFFICE)).isPresent();
+  }
+
+  @Test
+  void downloadEndsWithOneRevisionAlthoughTheDirectoryChangesBetweenItsPages() {
+    fillSeveralPages();
+    simulation.runUntilVotersAreCurrent(TIMEOUT);
+    List<DirectoryEntry> expected =
+        List.copyOf(simulation.getNewestLedger().listDirectoryEntries(0));
+    Queue<Runnable> heldPageCalls = new ArrayDeque<>();
+    BankClient bank = openBankThatHoldsPageCalls(heldPageCalls);
+
+    CompletableFuture<Verified<Directory>> read = bank.getDirectory();
+    for (int step = 0; step < 6 && !read.isDone(); step++) {
+      simulation.runUntil("a call", () -> !heldPageCalls.isEmpty() || read.isDone(), TIMEOUT);
+      setEntry(0, List.of(AgentId.parse("USABA:" + step)), 0L);
+      while (!heldPageCalls.isEmpty()) {
+        heldPageCalls.remove().run();
+      }
+    }
+
+    assertThat(read).isCompleted();
+    assertThat(read.join().value().listEntries()).containsExactlyElementsOf(expected);
+  }
+
+  private BankClient openBankThatHoldsPageCalls(Queue<Runnable> heldCalls) {
+    return simulation
+        .openCustomConnection(
+            "reader",
+            0,
+            builder -> builder,
+            transport ->
+                (address, identityKey, listener) ->
+                    new HoldingStream(transport.connect(address, identityKey, listener), heldCalls))
+        .openBank(
+            0, 0, Signer.create(FastSignatureScheme.INSTANCE, simulation.getKeys().getBankKey(0)));
+  }
+
+  /** Queues each call for a page of the directory, and sends all others. */
+  private record HoldingStream(FrameStream stream, Queue<Runnable> heldCalls)
+      implements FrameStream {
+    @Override
+    public PublicKey getPeerIdentityKey() {
+      return stream.getPeerIdentityKey();
+    }
+
+    @Override
+    public void send(ClientFrame frame) {
+      if (frame.hasGetDirectory() && frame.getGetDirectory().getFirstBankId() < Integer.MAX_VALUE) {
+        heldCalls.add(() -> stream.send(frame));
+      } else {
+        stream.send(frame);
+      }
+    }
+
+    @Override
+    public void close() {
+      stream.close();
+    }
+  }
+
+  private void fillSeveralPages() {
+    for (int bankId : List.of(0, 1, 2, 3, 4, 5)) {
+      setEntry(
+          bankId,
+          IntStream.range(0, DirectoryEntry.MAX_AGENT_COUNT)
+              .mapToObj(index -> AgentId.parse("USABA:" + bankId + "-" + index))
+              .toList(),
+          (long) bankId);
+    }
   }
 
   private ResultCode setEntry(int bankId, List<AgentId> agents, Long... accounts) {

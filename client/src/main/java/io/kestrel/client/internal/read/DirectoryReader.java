@@ -31,7 +31,7 @@ public final class DirectoryReader {
 
   /** Completes with a directory that is at least as new as the head of {@code poll}. */
   public CompletableFuture<Directory> readDirectory(StatementPoll poll) {
-    return readPage(poll, Integer.MAX_VALUE)
+    return readPage(poll, /* preferredRevision= */ 0, Integer.MAX_VALUE)
         .thenCompose(
             page ->
                 poll.callContext()
@@ -51,7 +51,7 @@ public final class DirectoryReader {
     }
     CallContext callContext = poll.callContext();
     downloadContext = callContext;
-    return downloadEntries(poll, newest.listEntries())
+    return downloadEntries(poll, minRevision, newest.listEntries())
         .whenComplete(
             (directory, failure) ->
                 downloadContext = callContext.equals(downloadContext) ? null : downloadContext)
@@ -64,15 +64,15 @@ public final class DirectoryReader {
   }
 
   /**
-   * All pages must be of one revision, so they are read at once, in the ranges that {@code
+   * All pages must be of one revision, which a replica may not have kept. So they are read at once, in the ranges that {@code
    * earlierEntries} suggest.
    */
   private CompletableFuture<Directory> downloadEntries(
-      StatementPoll poll, List<DirectoryEntry> earlierEntries) {
+      StatementPoll poll, long preferredRevision, List<DirectoryEntry> earlierEntries) {
     List<CompletableFuture<List<DirectoryPage>>> ranges = new ArrayList<>();
     List<Long> bounds = computeRangeBounds(earlierEntries);
     for (int index = 1; index < bounds.size(); index++) {
-      ranges.add(readRange(poll, bounds.get(index - 1), bounds.get(index), new ArrayList<>()));
+      ranges.add(readRange(poll, preferredRevision, bounds.get(index - 1), bounds.get(index), new ArrayList<>()));
     }
     return CompletableFuture.allOf(ranges.toArray(CompletableFuture<?>[]::new))
         .thenCompose(
@@ -84,10 +84,10 @@ public final class DirectoryReader {
                   page ->
                       page.entries().forEach(entry -> entriesByBankId.put(entry.bankId(), entry)));
               List<DirectoryEntry> entries = List.copyOf(entriesByBankId.values());
-              long revision = pages.get(0).revision();
+              long revision = pages.stream().mapToLong(DirectoryPage::revision).max().orElseThrow();
               return pages.stream().allMatch(page -> page.revision() == revision)
                   ? CompletableFuture.completedFuture(new Directory(revision, entries))
-                  : downloadEntries(poll, entries);
+                  : downloadEntries(poll, revision, entries);
             });
   }
 
@@ -111,8 +111,8 @@ public final class DirectoryReader {
    * endBankId}.
    */
   private static CompletableFuture<List<DirectoryPage>> readRange(
-      StatementPoll poll, long firstBankId, long endBankId, List<DirectoryPage> pages) {
-    return readPage(poll, (int) firstBankId)
+      StatementPoll poll, long preferredRevision, long firstBankId, long endBankId, List<DirectoryPage> pages) {
+    return readPage(poll, preferredRevision, (int) firstBankId)
         .thenCompose(
             page -> {
               pages.add(page);
@@ -121,16 +121,16 @@ public final class DirectoryReader {
                       ? page.entries().get(page.entries().size() - 1).bankId() + 1L
                       : Long.MAX_VALUE;
               return nextBankId < endBankId
-                  ? readRange(poll, nextBankId, endBankId, pages)
+                  ? readRange(poll, preferredRevision, nextBankId, endBankId, pages)
                   : CompletableFuture.completedFuture(pages);
             });
   }
 
   /** Names no known revision, so that every page has its entries. */
-  private static CompletableFuture<DirectoryPage> readPage(StatementPoll poll, int firstBankId) {
+  private static CompletableFuture<DirectoryPage> readPage(StatementPoll poll, long preferredRevision, int firstBankId) {
     return poll.readStatement(
         ClientFrame.newBuilder()
-            .setGetDirectory(GetDirectory.newBuilder().setFirstBankId(firstBankId)),
+            .setGetDirectory(GetDirectory.newBuilder().setFirstBankId(firstBankId).setPreferredRevision(preferredRevision)),
         DirectoryPage::decode,
         page -> page.firstBankId() == firstBankId && page.minSize() == poll.head().size());
   }

@@ -13,16 +13,35 @@ import java.util.Iterator;
 import java.util.List;
 
 /** Signs pages of the directory of banks. */
-public record DirectoryReads(ExecutedState state, Ledger ledger, StatementReads statements) {
+public final class DirectoryReads {
+  private final ExecutedState state;
+  private final Ledger ledger;
+  private final StatementReads statements;
+  private final DirectorySnapshots snapshots = new DirectorySnapshots();
+
+  public DirectoryReads(ExecutedState state, Ledger ledger, StatementReads statements) {
+    this.state = state;
+    this.ledger = ledger;
+    this.statements = statements;
+  }
+
+  /** The former state may have diverged. */
+  public void onRestored() {
+    snapshots.clear();
+  }
+
   public void getDirectory(Call call, Permissions permissions) {
     var _ = permissions.requireAny(call);
     GetDirectory query = call.getFrame().getGetDirectory();
     int firstBankId = (int) Call.requireNonNegative("first_bank_id", query.getFirstBankId());
-    long revision = ledger.getDirectoryRevision();
+    DirectorySnapshots.Snapshot snapshot =
+        snapshots.selectSnapshot(
+            ledger, state.getSize(), query.getPreferredRevision(), call.getFrame().getMinSize());
+    long revision = snapshot.revision();
     Iterator<DirectoryEntry> remaining =
         revision == query.getKnownRevision()
             ? Collections.emptyIterator()
-            : ledger.listDirectoryEntries(firstBankId).iterator();
+            : snapshot.listEntries(firstBankId).iterator();
     List<DirectoryEntry> entries = new ArrayList<>();
     int itemCount = 0;
     while (itemCount < DirectoryPage.MAX_ITEM_COUNT && remaining.hasNext()) {
