@@ -1,9 +1,9 @@
 package io.kestrel.testkit.simulator;
 
-import io.kestrel.client.transport.FrameTransport;
 import io.kestrel.client.ClientRuntime;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.RegionConnection;
+import io.kestrel.client.transport.FrameTransport;
 import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.replica.ReplicaStatus;
 import io.kestrel.core.runtime.PinnedConfiguration;

@@ -1,26 +1,26 @@
 package io.kestrel.testkit.simulator;
 
-import java.util.Queue;
-import java.util.ArrayDeque;
-import io.kestrel.protocol.crypto.PublicKey;
-import io.kestrel.protocol.api.ClientFrame;
-import io.kestrel.client.transport.FrameStream;
-import io.kestrel.client.Signer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Directory;
+import io.kestrel.client.Signer;
 import io.kestrel.client.Verified;
+import io.kestrel.client.transport.FrameStream;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.ledger.LedgerSnapshot;
+import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.directory.AgentId;
 import io.kestrel.protocol.directory.DirectoryEntry;
 import io.kestrel.protocol.entry.ResultCode;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -64,15 +64,21 @@ public final class DirectoryReader {
   }
 
   /**
-   * All pages must be of one revision, which a replica may not have kept. So they are read at once, in the ranges that {@code
-   * earlierEntries} suggest.
+   * All pages must be of one revision, which a replica may not have kept. So they are read at once,
+   * in the ranges that {@code earlierEntries} suggest.
    */
   private CompletableFuture<Directory> downloadEntries(
       StatementPoll poll, long preferredRevision, List<DirectoryEntry> earlierEntries) {
     List<CompletableFuture<List<DirectoryPage>>> ranges = new ArrayList<>();
     List<Long> bounds = computeRangeBounds(earlierEntries);
     for (int index = 1; index < bounds.size(); index++) {
-      ranges.add(readRange(poll, preferredRevision, bounds.get(index - 1), bounds.get(index), new ArrayList<>()));
+      ranges.add(
+          readRange(
+              poll,
+              preferredRevision,
+              bounds.get(index - 1),
+              bounds.get(index),
+              new ArrayList<>()));
     }
     return CompletableFuture.allOf(ranges.toArray(CompletableFuture<?>[]::new))
         .thenCompose(
@@ -111,7 +117,11 @@ public final class DirectoryReader {
    * endBankId}.
    */
   private static CompletableFuture<List<DirectoryPage>> readRange(
-      StatementPoll poll, long preferredRevision, long firstBankId, long endBankId, List<DirectoryPage> pages) {
+      StatementPoll poll,
+      long preferredRevision,
+      long firstBankId,
+      long endBankId,
+      List<DirectoryPage> pages) {
     return readPage(poll, preferredRevision, (int) firstBankId)
         .thenCompose(
             page -> {
@@ -127,10 +137,14 @@ public final class DirectoryReader {
   }
 
   /** Names no known revision, so that every page has its entries. */
-  private static CompletableFuture<DirectoryPage> readPage(StatementPoll poll, long preferredRevision, int firstBankId) {
+  private static CompletableFuture<DirectoryPage> readPage(
+      StatementPoll poll, long preferredRevision, int firstBankId) {
     return poll.readStatement(
         ClientFrame.newBuilder()
-            .setGetDirectory(GetDirectory.newBuilder().setFirstBankId(firstBankId).setPreferredRevision(preferredRevision)),
+            .setGetDirectory(
+                GetDirectory.newBuilder()
+                    .setFirstBankId(firstBankId)
+                    .setPreferredRevision(preferredRevision)),
         DirectoryPage::decode,
         page -> page.firstBankId() == firstBankId && page.minSize() == poll.head().size());
   }
