@@ -35,9 +35,9 @@ It is now unknown at once, with that cause. Seeds 1 to 2,000 then passed, once t
     so a recurring payment that reused the `TxId` took that key, and the true resend was then a conflict. A key over the content fails too, since details that only one side has make no difference.
   - *Chosen.* The voters only number these duplicates, and each records a link key with its number. The reader fetches the earlier ones and compares them. An entry still has at most two keys.
     A transfer with a UETR costs a third look-up, and 15 more if a first link exists. Links have their own namespace: a bank that could record link 1 before link 0 would make voters disagree.
-  - After 16 links every further UETR is a conflict, which shows the payment. A UETR that an earlier release added by a claim has no link.
+  - After 16 links every further UETR is a conflict, which shows the payment. A UETR that an earlier release added by a claim gets its link from [`bank migrate`](bugs/claimed-uetr-has-no-link.md).
     If an earlier release's file made the payment, two resends with different details do not exclude each other: only a payment file can tell which one matches, and it reports the other as the conflict.
-- **A limit.** A cancellation stores no content. If it adds a UETR to a payment that has only a `TxId`, a later look-up of that UETR shows that payment, whatever the caller meant to cancel.
+- **A cancellation** with content stores [a digest of it](bugs/cancellation-links-uetr-to-other-payment.md).
 - **A look-up of a key that was in a conflict** does not return the first entry. An unpaid recurring payment would look settled. `findTransfer` gives the duplicate entry, and `findOutcomes` the conflict.
 - **Saved needs an entry for every key.** After an expiry, one key may lead to an equal payment while the other is absent. Reporting that as saved would leave the other key payable, so the transfer is sent again.
 - **No new variant of `Outcome`.** It is sealed, and switches written for 0.3.0 must compile. A cancelled payment is saved with the result `CANCELLED`.

@@ -10,7 +10,7 @@
 
 A message or a file learns its keys during the call. It relies on the baseline alone, which a profile's state file provides; a file's rows keep their own deadlines. Both repeat refused rows, so a row gets a new baseline after its own refusal, unless another caller has refused it too. Another refusal within the same sync can still be missed.
 
-**A regression.** A repeated pacs.004 spent its deadline on the returns that were recorded, two reads each in sequence, and stopped making progress. An independent, model-run test found that. Those are now looked up concurrently; only that test's script covers it.
+**A regression.** A repeated pacs.004 spent its deadline on the returns that were recorded, two reads each in sequence, and stopped making progress. An independent, model-run test found that. Those are now looked up concurrently; `FollowUpProgressTest` covers it.
 
 **A failed read.** A read that failed before the deadline, as with `BEHIND` on a stale ledger, ended a return with an exception, and a commit at the gateway with 503, even if an earlier call had sent the ID. A model-run check of the clients' records showed it.
 A transient failure now ends the call by the rules of a refusal (`OpenSubmissionTest.givesAnOutcomeAfterATransientFailureOfAReadOfItsCall`).

@@ -6,6 +6,8 @@
 
 **Cause.** The cancellation's entry adds the UETR to the settled payment, and stores no content that a look-up could compare.
 
-**Open.** No fix was tried.
+**Fix.** A cancellation with a `Transfer` and two keys has a digest of that content as its details hash. Java, TypeScript and the replicas compare it like a resend's content. A cancellation by keys alone states only that they name one payment.
 
-**Test.** `ConflictingCancellationTest`, an expected failure.
+**Cost.** 32 bytes. Release 0.4.0 ignores the digest.
+
+**Test.** `ConflictingCancellationTest`, `payment-identity.test.ts` and the key vectors.

@@ -10,7 +10,6 @@
 
 **Rejected.** Skipping the check for every claim. If the target is absent, failed or cancelled, the caller would conclude that nothing was paid, although 0.1.0 may have paid the `TxId` under a third UETR.
 
-**Open.** In that case the outcome can be unknown instead of refused, because the claim's key counts as sent. Its detail has `ID_AMBIGUOUS` and the next step; a plain retry gets the same outcome.
-A refusal would have to except that key in four checks of each client, and still count the claim's target. We left it, since unknown is never wrong. `claimThatThisClientSentDoesNotPreventARefusal` is expected to fail.
+**Second fix.** In that case the outcome was unknown instead of refused, because the claim's key counted as sent. A claim is recorded for good, so both clients now check its target instead, unless that is recorded too (`claimThatThisClientSentDoesNotPreventARefusal`).
 
 **Tests.** `claimOfAPaidUetrIsAConflictWithoutAConfirmation` and `claimOfAnUnpaidUetrNeedsAConfirmation` in `BankMigrationTest`, and `payment-identity.test.ts`.

@@ -1,6 +1,8 @@
 # Two concurrent runs both reported a row as settled
 
-**Closed in 0.4.0** by [payments with two keys](../bank-migration.md). The promise is withdrawn: `settled` says that the money moved during the run, and not which run moved it. Test: `EditedFileTest.reportsOnePaymentOnTwoMachines`. The rest describes 0.3.0.
+**Fixed for ISO 20022, and open for CSV.** A transaction's file hash has the run's number in 16 bits, so its receipt shows which run recorded it, also after an outage. Two runs share a number once in 65,536 pairs.
+A CSV row's file hash has no free bit: release 0.4.0 compares both halves, and would report every file of this release as paid by another file. The claims of 0.3.0 doubled the entries, and failed in outages. Each row is paid once, at one position.
+Tests: `EditedFileTest.reportsRowAsSettledOnceWhicheverCallAnotherRunPrecedes`, `reportsRowAsSettledOnOnlyOneMachineDespiteOutage` and `PaymentFileModelTest`; `reportsRowAsSettledOnOnlyOneMachine` is expected to fail. The rest describes 0.3.0.
 
 An independent, model-run test of the clients found it: two runs of 50,000 rows reported 100,000 as settled. Each row was paid once.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The payee cannot read the payer's duplicate entries. So a pacs.002 or pacs.004 with a UETR that its original was not recorded with is `PDNG`, unless it states the position too.
 
-**Cost.** An answer to a resend that added a UETR needs the position, which a match gives.
+**Cost.** None, since the replicas [follow a UETR that a true resend added](incoming-payment-not-found.md).
 
 **Test.** `Iso20022Test.answerToAConflictEndsNoOtherReservation`.

@@ -10,7 +10,7 @@
 
 **Options.** A new details hash would make every match by a payee on 0.4.0 fail.
 
-**What remains.** Entries of 0.4.0 are compared as before. A look-up by ID does not see the exact hash.
+**What remains.** Entries of 0.4.0 are compared as before: they hold nothing else.
 
 **Cost.** 0.4.0 reports a later release's transaction as paid by another file.
 

@@ -10,8 +10,14 @@
 
 **Options.** A return has no alternate ID. An ID from the message alone would pay a resend again that names its original in another way. A search of all banks needs a read for each, and cannot tell two banks' equal messages apart.
 
-**What remains.** A message that only 0.4.0 has executed has no binding. If it names by `TxId` alone a payment that precedes the directory's last change and has no exact hash, the other banks are searched for an equal return, which makes it `PDNG`. That costs a read for each bank. It misses a payment from after the change, one with a fraction in its details, and an unlisted bank with a high ID.
+**Second fix.** A message of 0.4.0 has no binding, and a resend with a new `MsgId` or fewer identifiers has another key. An independent, model-run test of the clients showed the second case, and a match that was `NOOR` after the move.
+A first search of each possible bank ID missed later payments and high IDs, and its reads starved a gateway. The replicas now answer `NextIncomingPayment`: the next payer with a payment to this bank under a key.
 
-**Cost.** One more entry and one more round of ordering for each transaction of a pacs.004 or pacs.002.
+- A UETR or a position that names one payment from before the directory's last change decides. So do the details of a match.
+- A `TxId` alone is `PDNG` if another bank's such payment has an equal transaction, or the binding of that agent and `TxId`, which is each binding's alternate ID.
 
-**Test.** `Iso20022Test.repeatedFollowUpsKeepTheirOriginalsAfterTheBicMoves`.
+**What remains.** A pacs.002 that only 0.4.0 executed, and that is resent by `TxId` alone with a new `MsgId` after the move, equals a first answer to the new bank. Nothing in the ledger names its agent.
+
+**Cost.** One more entry and one more round of ordering for each transaction of a pacs.004 or pacs.002. One by `TxId` alone, a refused one and a failed match take at least one more read, and are `PDNG` until f + 1 voters of the home have this release.
+
+**Test.** `Iso20022Test.repeatedFollowUpsKeepTheirOriginalsAfterTheBicMoves`, `unboundReturnActsOnNoLaterPaymentOfTheBicsNewBank` and `rewordedFollowUpsActOnNoOtherBanksPaymentAfterTheBicMoves`.

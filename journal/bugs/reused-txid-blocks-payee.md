@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** Only that test's own script so far.
+**Test.** `UetrOnlyResendTest.payeeMatchesAPaymentThatReusesAnEarlierTxId`.

@@ -8,6 +8,8 @@
 
 **Fix.** A row with both readings stops the file: its ID is a label, or it has the sum above it beside a label or no text. So does a payment after a total that has no label and repeats the amount above it. A first version rejected every row that starts with a label, and so a payee named Suma, and every payment after a total.
 
-**Cost.** Such a payment must be moved to the first row. A wrong total with accounts in a batch is still paid.
+**Second fix.** Other labels, such as `Gesamtbetrag`, and wrong sums were still paid, and a row of a batch with empty accounts was still dropped. `TotalsDetector` now compares a row's shape and amount with the rows above, in any language. An equal sum alone is too weak, since 10, 20 and 30 are a common file: it counts only if it is several times the amounts' common divisor.
 
-**Test.** `CsvReaderTest.rejectsRowThatMayBeDroppedOrMisread` and `rejectsTotalsWithAccountsInABatch`.
+**Cost.** A payment that resembles a total needs `--control-total`. A total under an unknown label is still paid if its row has the shape of the others, and its sum is as likely as a payment's, or over 2% wrong.
+
+**Test.** `CsvReaderTest.rejectsRowThatMayBeDroppedOrMisread` and `rejectsTotalsWithAccountsInABatch`, `rejectsAPossibleTotalWithAccountsUnderAnyLabel` and `rejectsARowWhoseEmptyAccountsMayRepeatThoseAbove`.

@@ -10,4 +10,4 @@
 
 **Cost.** A current read for each reservation that a message makes.
 
-**Test.** `Iso20022Test.reportsAPartialCommitAsUnpaid`, `resendWithAFixedDeadlineReportsTheEnd` and `reportsASettledGroupAsSettled`.
+**Test.** `Iso20022Test.reportsAPartialCommitAsUnpaid`, `resendWithAFixedDeadlineReportsTheEnd` and `reportsASettledGroupAsSettled`; `FollowUpProgressTest.staleReadProvesNoAbsence`.

@@ -184,7 +184,7 @@ export class BankClient {
     return submission.states.map(
       ({ item, outcome, stopReason }) =>
         outcome ?? {
-          status: listKeys(item).every(isRefused) ? "refused" : "unknown",
+          status: submission.listRefusalKeys(item).every(isRefused) ? "refused" : "unknown",
           detail: stopReason ?? submission.detail,
         },
     );

@@ -71,6 +71,21 @@ export function needsResendCheck(
   );
 }
 
+/**
+ * Returns the keys under which a request may still record `item`. A claim is recorded for good, so
+ * its target stands for it.
+ */
+export function listRecordableKeys(
+  item: Item,
+  entriesByKey: ReadonlyMap<string, TransferEntry>,
+): string[] {
+  const targetId = findAliasTargetId(item, entriesByKey);
+  if (targetId === undefined) {
+    return listKeys(item);
+  }
+  return entriesByKey.has(targetId) ? [item.id] : [item.id, targetId];
+}
+
 /** Returns the ID that the claim of `alternateId` names, if there is one. */
 function findAliasTargetId(
   { alternateId }: Item,
@@ -81,7 +96,7 @@ function findAliasTargetId(
 }
 
 /** Release 0.1.0 hashed a CSV row's UUID without hyphens as a name, if it began with a letter. */
-function findNameKey({ id, alternateId }: Item): string | undefined {
+export function findNameKey({ id, alternateId }: Item): string | undefined {
   if (!/^[a-f]/.test(id)) {
     return undefined;
   }

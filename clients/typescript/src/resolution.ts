@@ -1,4 +1,5 @@
 // The rules of docs/outcomes.md that turn the entries of an item's keys into its outcome.
+import { hasContent, hasEqualHead, hasEqualReference, hasEqualTerms } from "./content.js";
 import {
   deriveCorrectionId,
   deriveUetrLinkId,
@@ -84,7 +85,7 @@ export function resolveItem<Entry extends TransferEntry>(
   }
   const duplicates = entries.filter((recorded) => !firstEntries.includes(recorded));
   const items = [item, ...duplicates.map((recorded) => recorded.item)];
-  const content = items.find(({ kind }) => kind !== Kind.Cancellation);
+  const content = items.find(hasContent);
   const isSamePayment =
     firstEntries.every((other) => other.item.id === entry.item.id) &&
     hasOneUetr &&
@@ -182,7 +183,8 @@ function findEarlierUetr(
 /** Only a payment file can tell which of two different resends is an earlier release's row. */
 function isResendOf(first: Item, earlier: Item, later: Item, mayHaveHistory: boolean): boolean {
   return (
-    [first.kind, earlier.kind].includes(Kind.Cancellation) ||
+    first.kind === Kind.Cancellation ||
+    !hasContent(earlier) ||
     (hasEqualContent(earlier, first, mayHaveHistory) &&
       (!mayHaveHistory ||
         !mayBeLegacyFileRow(first) ||
@@ -243,28 +245,9 @@ function listUetrs({ id, alternateId, hasDerivedId }: Item): string[] {
  */
 function hasEqualContent(left: Item, right: Item, mayBeLegacy: boolean): boolean {
   return (
-    left.kind === right.kind &&
-    hasEqualHead(left, right) &&
-    (!left.detailsHash || !right.detailsHash || left.detailsHash.equals(right.detailsHash)) &&
-    (left.reference.equals(right.reference) ||
-      statesNoReference(left) ||
-      statesNoReference(right) ||
-      (mayBeLegacy && hasDerivedReference(right, left)))
+    hasEqualTerms(left, right) &&
+    (hasEqualReference(left, right) || (mayBeLegacy && hasDerivedReference(right, left)))
   );
-}
-
-function hasEqualHead(left: Item, right: typeof NO_CONTENT): boolean {
-  return (
-    left.payerAccount === right.payerAccount &&
-    left.payeeAccount === right.payeeAccount &&
-    left.amount === right.amount &&
-    left.currency === right.currency
-  );
-}
-
-/** Returns whether `item` is a row of a payment file without a reference of the user's. */
-function statesNoReference(item: Item): boolean {
-  return item.reference.length === 0 && item.hasFileHash;
 }
 
 function hasDerivedReference(item: Item, other: Item): boolean {

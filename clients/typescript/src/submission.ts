@@ -1,5 +1,5 @@
 import type { TransferEntry } from "./entry.js";
-import { needsResendCheck, resolveItemWithHistory } from "./history.js";
+import { listRecordableKeys, needsResendCheck, resolveItemWithHistory } from "./history.js";
 import type { Checkpoint, ProvenRange } from "./receipt.js";
 import type { ResendIndex } from "./resend-index.js";
 import { resolveItem } from "./resolution.js";
@@ -131,6 +131,11 @@ export class Submission {
     }
     this.hasCheckedHistory = true;
     return this.states.flatMap((state) => this.advanceItem(state));
+  }
+
+  /** Returns the keys that a refusal of `item` covers. */
+  listRefusalKeys(item: Item): string[] {
+    return listRecordableKeys(item, this.receipts);
   }
 
   isLookingUp(id: string): boolean {

@@ -42,6 +42,8 @@ export interface Item extends Transfer {
   reference: Buffer;
   /** Whether a payment file ordered it. */
   hasFileHash: boolean;
+  /** The exact hash of the details of an ISO 20022 transaction. */
+  exactHash?: bigint;
   /** Whether `id` is no UETR. */
   hasDerivedId: boolean;
   /** The alternate ID that the key policy "uetr_only" omits. No request or entry has it. */
@@ -65,6 +67,8 @@ const Flag = { AlternateId: 1, DetailsHash: 2, FileHash: 4, DerivedId: 8 };
 /** The size of the action's fields, by kind. A group's fields start with their size. */
 export const LINK_ID_PREFIX = "ff554554524c4b";
 const ACTION_BYTES = [0, 0, 1, 8, 32, 32, 32, 28, 0, 24];
+/** Starts the file hash of an ISO 20022 transaction. */
+const TRANSACTION_MARKER = "69736";
 /** Follows the home generation in a request. */
 const RESERVED_FIELD = Buffer.alloc(4);
 
@@ -172,7 +176,7 @@ export function readItem(reader: ByteReader): Item {
   const alternateId = flags & Flag.AlternateId ? readKey() : undefined;
   const detailsHash = flags & Flag.DetailsHash ? reader.readRaw(HASH_BYTES) : undefined;
   const hasFileHash = (flags & Flag.FileHash) !== 0;
-  reader.skipBytes(hasFileHash ? ID_BYTES : 0);
+  const exactHash = hasFileHash ? findExactHash(reader.readRaw(ID_BYTES)) : undefined;
   const reference = reader.readRaw(referenceBytes);
   reader.skipBytes(kind === Kind.Group ? reader.readU32() : ACTION_BYTES[kind]!);
   const hasDerivedId = (flags & Flag.DerivedId) !== 0;
@@ -187,8 +191,14 @@ export function readItem(reader: ByteReader): Item {
     reference,
     detailsHash,
     hasFileHash,
+    ...(exactHash !== undefined && { exactHash }),
     hasDerivedId,
   };
+}
+
+function findExactHash(fileHash: Buffer): bigint | undefined {
+  const hash = fileHash.readBigUInt64BE(ID_BYTES / 2);
+  return fileHash.toString("hex").startsWith(TRANSACTION_MARKER) && hash !== 0n ? hash : undefined;
 }
 
 /** The header has version 2 if the bank has migrated, and otherwise version 1. */

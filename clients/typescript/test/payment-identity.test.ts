@@ -7,6 +7,7 @@ import { join } from "node:path";
 import { after, beforeEach, test, type TestContext } from "node:test";
 import { Cluster } from "../src/cluster.js";
 import { encodeI64, encodeUnsigned } from "../src/codec.js";
+import { computeContentDigest } from "../src/content.js";
 import { SigningContext } from "../src/crypto.js";
 import { deriveCorrectionId } from "../src/entry.js";
 import type { BankClient, Outcome, Transfer } from "../src/index.js";
@@ -78,6 +79,17 @@ test("compares a submission's reference of 32 hexadecimal digits", async () => {
     await submitPayment(first, { reference: Buffer.from("a".repeat(32)) }),
     "conflict 0",
   );
+});
+
+test("the keys of a cancellation with other content are a conflict", async () => {
+  assert.equal(await submitPayment(second), "saved 0");
+  const detailsHash = computeContentDigest(createItem({ ...CONTENT, id: first, amount: 6n }));
+  region.recordItem(
+    createItem({ ...NO_CONTENT, id: first, alternateId: second, detailsHash }, Kind.Cancellation),
+  );
+
+  assert.equal(await cancelPayment(first), "conflict 0");
+  assert.equal(await submitPayment(third, { alternateId: second }), "saved 0");
 });
 
 test("rejects the ID of a link", async () => {
@@ -289,7 +301,7 @@ test("a TxId's claim skips the resend check only if its target is paid", async (
       if (resultCode !== undefined) {
         region.recordItem(createItem({ ...CONTENT, id: targetId }), resultCode);
       }
-      const expected = resultCode === 0 ? /^conflict 0$/ : / ID_AMBIGUOUS$/;
+      const expected = resultCode === 0 ? /^conflict 0$/ : /^refused ID_AMBIGUOUS$/;
 
       assert.match(await sendKeys(randomUUID(), alternateId), expected);
     }

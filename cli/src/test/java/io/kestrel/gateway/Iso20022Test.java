@@ -463,6 +463,24 @@ class Iso20022Test {
   }
 
   @Test
+  void findsAHexadecimalTxIdThatTheFourthReleasePaidAsAnId() throws IOException {
+    String digits = "c4".repeat(16);
+    PaymentKeys keys = requireNonNull(PaymentKeys.findFourthReleaseKeys(digits));
+    String body =
+        "{'transfer_id':'%s','alternate_id':'%s','payer_account':100,'payee_account':200,'amount':'1','currency':'EUR'}"
+            .formatted(keys.id(), keys.alternateId());
+    assertThat(payer.sendPost("/v1/transfers", body.replace('\'', '"')).status()).isEqualTo(200);
+
+    assertPost(
+        payer,
+        "",
+        createMessage("pacs028", keys.id())
+            .replaceAll("<OrgnlUETR>.*", "<OrgnlTxId>" + digits + "</OrgnlTxId>"),
+        200,
+        "ACSC");
+  }
+
+  @Test
   void answerToAConflictEndsNoOtherReservation() throws IOException {
     UUID id = UUID.randomUUID();
     String conflict = addTransactionId(createMessage("pacs008", id), "REUSED");

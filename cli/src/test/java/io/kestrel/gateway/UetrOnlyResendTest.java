@@ -51,7 +51,17 @@ class UetrOnlyResendTest {
         SUBMIT_OTHER_AMOUNT + " --id " + OLD_UETR + " --reference " + "0a".repeat(16),
         0,
         "result ok");
+    assertCommand(
+        SUBMIT.replace("--amount 1", "--amount 7")
+            + " --id "
+            + PaymentKeys.deriveFromTransactionId("MONTHLY")
+            + " --reference "
+            + "0b".repeat(16),
+        0,
+        "result ok");
     network.runApprovedCommand("rules", "activate", 4);
+    network.runApprovedCommand(
+        "directory", "set", 1, "--agent", "AAAADEF0", "--agent", "FFFFAUS0", "--account", 2);
     runCommand("bank", "migrate", "--uetr-only", "--profile", profileFile);
   }
 
@@ -134,6 +144,30 @@ class UetrOnlyResendTest {
     assertCommand(SUBMIT + " --id " + digits, 2, "pass the payment's UETR");
     assertCommand(SUBMIT + " --id " + PaymentKeys.findUuid(digits), 0, "result ok");
     assertCommand(SUBMIT + " --id " + digits, 0, "result ok");
+  }
+
+  /** The bank pays itself, so it is the payee too. */
+  @Test
+  void payeeMatchesAPaymentThatReusesAnEarlierTxId(@TempDir Path directory) throws IOException {
+
+    Path file =
+        Files.writeString(
+            directory.resolve("message.xml"),
+            createMessage(UUID.randomUUID()).replace("<UETR>", "<TxId>MONTHLY</TxId><UETR>"));
+    assertCommand("transfer submit --file " + file, 0, "");
+
+    assertCommand("transfer submit --match --file " + file, 0, "1 ACSC");
+  }
+
+  @Test
+  void matchOfAnEarlierReleasesPaymentIsNoConflict(@TempDir Path directory) throws IOException {
+
+    Path file =
+        Files.writeString(
+            directory.resolve("message.xml"),
+            createMessage(UUID.fromString(OLD_UETR)).replace(">1.00<", ">2.00<"));
+
+    assertCommand("transfer submit --match --file " + file, 1, "1 PDNG");
   }
 
   @Test

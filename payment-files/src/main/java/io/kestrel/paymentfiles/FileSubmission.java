@@ -15,8 +15,10 @@ import io.kestrel.paymentfiles.iso20022.Route;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.KeyPolicy;
+import io.kestrel.protocol.transfer.TransactionHashes;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,6 +34,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -41,6 +44,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a validated payment file against the ledger. */
 final class FileSubmission {
+  /** Runs of different processes have different numbers, except by chance. */
+  private static final AtomicInteger NEXT_RUN_NUMBER =
+      new AtomicInteger(new SecureRandom().nextInt());
+
+  private final int runNumber = NEXT_RUN_NUMBER.getAndIncrement();
   private final LedgerClient bank;
   private final LedgerClient.BankStatus status;
   private final InstructionSpool spool;
@@ -182,7 +190,7 @@ final class FileSubmission {
   }
 
   private Transfer createTransfer(Instruction row) {
-    Transfer transfer = FileTag.createForRow(row, rowsHash).attachTo(row.transfer());
+    Transfer transfer = FileTag.createForRow(row, rowsHash, runNumber).attachTo(row.transfer());
     if (transfer.alternateId() == null
         && row.identifiers() instanceof Identifiers.Transaction ids
         && ids.uetr().isEmpty()) {
@@ -470,6 +478,7 @@ final class FileSubmission {
             answer.outcome() == null
                 || answer.outcome() instanceof Outcome.Refused
                 || match != Match.SAME_FILE
+                || TransactionHashes.hasOtherRun(receipt.getTransfer(), runNumber)
                 || receipt.getPosition() < status.ledgerSize();
         yield InstructionResult.createRecorded(row, receipt, match, isEarlier);
       }

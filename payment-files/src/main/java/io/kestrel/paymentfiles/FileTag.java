@@ -24,27 +24,29 @@ import org.jspecify.annotations.Nullable;
  */
 record FileTag(@Nullable Hash detailsHash, long rowsHash, long variantHash) {
   static FileTag createForRow(Instruction row, long rowsHash) {
+    return createForRow(row, rowsHash, /* runNumber= */ 0);
+  }
+
+  /** Only a transaction's tag has room for {@code runNumber}. */
+  static FileTag createForRow(Instruction row, long rowsHash, int runNumber) {
     Route route = row.route();
     return route == null
         ? new FileTag(row.hashDetails(), rowsHash, row.details().fractionsHash())
         : new FileTag(
             row.hashDetails(),
-            TransactionHashes.encodeUpperHalf(hashPayeeAgent(route), rowsHash),
+            TransactionHashes.encodeUpperHalf(hashPayeeAgent(route), rowsHash, runNumber),
             row.details().exactHash());
   }
 
-  private static short hashPayeeAgent(Route route) {
-    return (short) TransferIds.computeHash("agent", route.payee().formatAgentIds());
+  private static long hashPayeeAgent(Route route) {
+    return TransferIds.computeHash("agent", route.payee().formatAgentIds());
   }
 
   /**
    * Returns whether {@code recorded} shows that its message named the payee by other identifiers.
    */
   static boolean hasOtherPayeeAgent(Route route, Transfer recorded) {
-    UUID fileHash = recorded.fileHash();
-    return fileHash != null
-        && TransactionHashes.hasMarker(fileHash)
-        && TransactionHashes.getAgentHash(fileHash) != hashPayeeAgent(route);
+    return TransactionHashes.hasOtherAgent(recorded, hashPayeeAgent(route));
   }
 
   /** Returns null for a transfer that is not from a file. */

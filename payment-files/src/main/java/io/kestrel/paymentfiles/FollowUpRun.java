@@ -7,6 +7,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Verified;
 import io.kestrel.command.CommandFailure;
+import io.kestrel.command.HexadecimalTxIds;
 import io.kestrel.paymentfiles.FollowUpProcessor.Step;
 import io.kestrel.paymentfiles.iso20022.MessageKind;
 import io.kestrel.paymentfiles.iso20022.PaymentIds;
@@ -52,6 +53,8 @@ final class FollowUpRun {
   private record Task(PaymentIds ids, Supplier<Step> action) {}
 
   private final BankClient bank;
+  private final LedgerClient ledger;
+  private final @Nullable KeyPolicy keyPolicy;
   private final RowRouter router;
   private final FollowUpProcessor processor;
   private final InstructionSpool spool;
@@ -74,7 +77,8 @@ final class FollowUpRun {
     this.bank = bank;
     this.spool = spool;
     this.header = header;
-    KeyPolicy keyPolicy =
+    this.ledger = ledger;
+    keyPolicy =
         header.type().kind() == MessageKind.STATUS_REQUEST ? ledger.readStatus().keyPolicy() : null;
     router = new RowRouter(ledger);
     processor =
@@ -136,6 +140,13 @@ final class FollowUpRun {
     List<UUID> keys =
         requests.stream().flatMap(request -> request.ids().listKeys().stream()).distinct().toList();
     try {
+      List<String> transactionIds =
+          requests.stream().map(request -> request.ids().transactionId()).toList();
+      if (keyPolicy != KeyPolicy.UETR_ONLY
+          && !HexadecimalTxIds.linkTransactionIds(
+              transactionIds, ledger::findEntries, ledger::submit)) {
+        return _ -> createPending("unknown: a hexadecimal TxId could not be linked to its payment");
+      }
       Verified<Map<UUID, Outcome>> outcomes =
           Retries.awaitRead(() -> bank.findOutcomes(keys), bank.getTimeout());
       return request -> processor.readStatus(request, outcomes);

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files that are edited, interrupted or run concurrently, on a simulated ledger. */
 class EditedFileTest extends FileScenario {
@@ -121,6 +122,19 @@ class EditedFileTest extends FileScenario {
         .isEqualTo("0 settled settled settled");
     assertThat(submitFile("batch.csv", text.strip(), "--batch=payroll"))
         .isEqualTo("0 already_settled already_settled already_settled");
+  }
+
+  @Test
+  void refusesNoUnroutableTransactionThatAnEarlierSubmissionMayRecord() {
+    String transaction =
+        SimulatedRun.formatTransaction("TX-1", UETR, 3, 5, "rent")
+            .replaceAll(
+                "<CdtrAgt>.*\n.*</CdtrAgtAcct>",
+                "<CdtrAgt><FinInstnId><BICFI>ZZZZDEF0</BICFI></FinInstnId></CdtrAgt>");
+    assertThat(submitMessage(transaction)).isEqualTo("1 failed");
+    nextClient.hasOpenSubmission = true;
+
+    assertThat(submitMessage(transaction)).isEqualTo("1 pending");
   }
 
   @Test
@@ -374,9 +388,21 @@ class EditedFileTest extends FileScenario {
     assertThat(ledger.listSenders()).hasSize(1);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The transfers of two runs of a CSV file are identical, and so are their receipts.",
+      withExceptions = AssertionError.class)
+  void reportsRowAsSettledOnOnlyOneMachine() {
+    List<String> results = new ArrayList<>();
+    runBeforePayment(1, () -> results.add(submitRows("1,RENT,")));
+    results.add(submitRows("1,RENT,"));
+
+    assertThat(results).containsExactlyInAnyOrder("0 settled", "0 already_settled");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
-  void paysTransactionOnceWhicheverCallAnotherRunPrecedes(int callNumber) {
+  void reportsRowAsSettledOnceWhicheverCallAnotherRunPrecedes(int callNumber) {
     List<String> results = new ArrayList<>();
     AtomicInteger callCount = new AtomicInteger();
     nextClient.callListener =
@@ -387,15 +413,12 @@ class EditedFileTest extends FileScenario {
         };
     results.add(submitTransactionIds("TX-1"));
 
-    assertThat(results)
-        .hasSize(2)
-        .contains("0 settled")
-        .isSubsetOf("0 settled", "0 already_settled");
+    assertThat(results).containsExactlyInAnyOrder("0 settled", "0 already_settled");
     assertThat(ledger.listSenders()).hasSize(1);
   }
 
   @Test
-  void paysEachRowOnceInThreeRunsWithOtherSortOrders() {
+  void reportsEachRowAsSettledByOneOfThreeRunsWithOtherSortOrders() {
     List<String> results = new ArrayList<>();
     runBeforePayment(
         2,
@@ -406,6 +429,7 @@ class EditedFileTest extends FileScenario {
     results.add(submitTransactionIds("TX-1", "TX-2", "TX-3"));
 
     assertThat(results).hasSize(3).allMatch(result -> result.matches("0( (already_)?settled){3}"));
+    assertThat(String.join(" ", results).split(" ", -1)).filteredOn("settled"::equals).hasSize(3);
     assertThat(ledger.listSenders()).hasSize(3);
   }
 
@@ -434,7 +458,7 @@ class EditedFileTest extends FileScenario {
   }
 
   @Test
-  void reportsPaymentOfOverlappingRunDespiteOutage() {
+  void reportsRowAsSettledOnOnlyOneMachineDespiteOutage() {
     SimulatedLedger.Client client = nextClient;
     runBeforePayment(
         1,
@@ -443,7 +467,7 @@ class EditedFileTest extends FileScenario {
           client.callListener = _ -> client.isDisconnected = true;
         });
 
-    assertThat(submitTransactionIds("TX-1")).isEqualTo("0 settled");
+    assertThat(submitTransactionIds("TX-1")).isEqualTo("0 already_settled");
     assertThat(ledger.listSenders()).hasSize(1);
   }
 

@@ -245,6 +245,13 @@ class PaymentFileModelTest {
     }
 
     private void checkResults() {
+      assertThat(
+              runs.values().stream()
+                  .filter(_ -> kind.isMessage())
+                  .flatMap(run -> run.result.rows().stream())
+                  .filter(row -> row.status().equals("settled")))
+          .as("transactions that runs report as settled")
+          .doesNotHaveDuplicates();
       Map<Integer, Payment> payments = new HashMap<>();
       for (TransferReceipt entry : ledger.listPayments()) {
         Run run = runs.get(ledger.getSender(entry));

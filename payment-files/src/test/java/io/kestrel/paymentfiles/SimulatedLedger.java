@@ -80,6 +80,9 @@ final class SimulatedLedger {
 
     boolean isStale;
 
+    /** Whether an earlier request of this client may still be recorded. */
+    boolean hasOpenSubmission;
+
     /** Makes submissions end as unknown, and holds them for {@link #deliverDelayedRequest}. */
     boolean delaysRequests;
 
@@ -124,7 +127,10 @@ final class SimulatedLedger {
 
     @Override
     public CompletableFuture<Outcome> refuseTransfer(Transfer transfer) {
-      return CompletableFuture.completedFuture(new Outcome.Refused(ErrorCode.BEHIND, ""));
+      return CompletableFuture.completedFuture(
+          hasOpenSubmission
+              ? new Outcome.Unknown("sent")
+              : new Outcome.Refused(ErrorCode.BEHIND, ""));
     }
 
     @Override

@@ -4,31 +4,47 @@ import java.util.UUID;
 
 /**
  * The layout of the file hash of an ISO 20022 transaction. From the highest bit on, it has a marker
- * of 24 bits, 16 bits of a hash of the payee's agent, 24 bits of the hash of the message's IDs, and
- * the exact hash of the details. CSV rows and transactions of release 0.4.0 have no marker.
+ * of 20 bits, 12 bits of a hash of the payee's agent, 16 bits of the hash of the message's IDs, the
+ * run's number in 16 bits, and the exact hash of the details. CSV rows and transactions of release
+ * 0.4.0 have no marker.
  */
 public final class TransactionHashes {
-  private static final long MARKER = 0x697366;
-  private static final int ROWS_BIT_COUNT = 24;
-  private static final int MARKER_SHIFT = ROWS_BIT_COUNT + Short.SIZE;
-  private static final long ROWS_MASK = (1L << ROWS_BIT_COUNT) - 1;
+  private static final long MARKER = 0x69736;
+  private static final int MARKER_SHIFT = 44;
+  private static final long AGENT_MASK = 0x0000_0fff_0000_0000L;
+  private static final long ROWS_MASK = 0x0000_0000_ffff_0000L;
+  private static final long RUN_MASK = 0x0000_0000_0000_ffffL;
 
   private TransactionHashes() {}
 
-  public static long encodeUpperHalf(short agentHash, long rowsHash) {
+  /** Each field takes the bits of its argument that have its own positions. */
+  public static long encodeUpperHalf(long agentHash, long rowsHash, long runNumber) {
     return (MARKER << MARKER_SHIFT)
-        | (Short.toUnsignedLong(agentHash) << ROWS_BIT_COUNT)
-        | (rowsHash & ROWS_MASK);
+        | (agentHash & AGENT_MASK)
+        | (rowsHash & ROWS_MASK)
+        | (runNumber & RUN_MASK);
   }
 
   /** The lower half of any other file hash is 0 unless its details have a fraction. */
-  public static boolean hasMarker(UUID fileHash) {
+  private static boolean hasMarker(UUID fileHash) {
     return fileHash.getMostSignificantBits() >>> MARKER_SHIFT == MARKER
         && fileHash.getLeastSignificantBits() != 0;
   }
 
-  public static short getAgentHash(UUID fileHash) {
-    return (short) (fileHash.getMostSignificantBits() >>> ROWS_BIT_COUNT);
+  public static boolean hasOtherAgent(Transfer transfer, long agentHash) {
+    return hasOtherField(transfer, agentHash, AGENT_MASK);
+  }
+
+  public static boolean hasOtherRun(Transfer transfer, long runNumber) {
+    return hasOtherField(transfer, runNumber, RUN_MASK);
+  }
+
+  /** Returns false for a transfer without the marker. */
+  private static boolean hasOtherField(Transfer transfer, long value, long mask) {
+    UUID fileHash = transfer.fileHash();
+    return fileHash != null
+        && hasMarker(fileHash)
+        && ((fileHash.getMostSignificantBits() ^ value) & mask) != 0;
   }
 
   /** Compares as many bits of {@code rowsHash} as {@code fileHash} has. */
