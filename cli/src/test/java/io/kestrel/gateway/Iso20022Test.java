@@ -44,6 +44,7 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bank 1 pays bank 2, in another region, with ISO 20022 messages through gateways and files. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -478,6 +479,42 @@ class Iso20022Test {
             .replaceAll("<OrgnlUETR>.*", "<OrgnlTxId>" + digits + "</OrgnlTxId>"),
         200,
         "ACSC");
+  }
+
+  @Test
+  void migrationCommandLinksAHexadecimalIdOfTheFourthRelease() throws IOException {
+    String digits = "d5".repeat(16);
+    PaymentKeys keys = requireNonNull(PaymentKeys.findFourthReleaseKeys(digits));
+    String payment =
+        "transfer submit --from 400 --to 200 --amount 0.01 --currency EUR --id %s --alternate-id %s"
+            .formatted(keys.id(), keys.alternateId());
+    assertThat(network.runAsBank(4, (Object[]) payment.split(" ", -1)).exitCode()).isZero();
+
+    assertThat(network.runAsBank(4, "bank", "migrate").exitCode()).isZero();
+
+    assertThat(
+            network
+                .runAsBank(
+                    4, "transfer", "get", "--id", PaymentKeys.deriveFromTransactionId(digits))
+                .output())
+        .contains(keys.id().toString());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A commit's entry has only the ID of its reservation.",
+      withExceptions = AssertionError.class)
+  void notificationOfACommitShowsBothKeysOfItsReservation() throws IOException {
+    UUID id = UUID.randomUUID();
+    String message =
+        addTransactionId(createMessage("pacs008", id), "TX-" + id.getMostSignificantBits());
+    assertPost(payer, "?reserve_for_ms=600000", message, 202, "ACSP");
+    String position =
+        listValues(assertPost(payee, "", createMessage("pacs002", id), 200, "ACSC"), "ClrSysRef")
+            .getFirst();
+
+    assertThat(payee.sendGet("/v1/camt054?wait_seconds=30&from=" + position).text())
+        .contains("ALTERNATE_ID");
   }
 
   @Test

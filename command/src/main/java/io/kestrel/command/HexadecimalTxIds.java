@@ -81,10 +81,10 @@ public final class HexadecimalTxIds {
         : Transfer.createCancellation(deriveMarkerKey(uuid), null);
   }
 
-  /** Blocks, and returns false if one of {@code markers} has no final outcome. */
-  public static boolean recordMarkers(
-      Stream<Transfer> markers, Function<Transfer, CompletableFuture<Outcome>> submit) {
-    return awaitFinalOutcomes(markers.distinct().map(submit).toList());
+  /** Blocks, and returns false if one of {@code cancellations} has no final outcome. */
+  public static boolean recordCancellations(
+      Stream<Transfer> cancellations, Function<Transfer, CompletableFuture<Outcome>> submit) {
+    return awaitFinalOutcomes(cancellations.distinct().map(submit).toList());
   }
 
   private static boolean awaitFinalOutcomes(List<CompletableFuture<Outcome>> outcomes) {

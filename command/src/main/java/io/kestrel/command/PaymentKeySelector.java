@@ -10,7 +10,6 @@ import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.support.InputException;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +17,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -141,12 +139,13 @@ public final class PaymentKeySelector {
             .map(identifier -> identifier.keys().id())
             .toList();
     Map<UUID, TransferReceipt> entries =
-        findEntries(
+        PaymentLookup.findEntries(
             client,
             ids.stream()
                 .flatMap(id -> Stream.of(id, HexadecimalTxIds.deriveMarkerKey(id)))
                 .distinct()
-                .toList());
+                .toList(),
+            awaiter);
     for (UUID id : ids) {
       if (entries.containsKey(HexadecimalTxIds.deriveMarkerKey(id)) && !entries.containsKey(id)) {
         throw new InputException(
@@ -167,15 +166,7 @@ public final class PaymentKeySelector {
                     Stream.ofNullable(
                         HexadecimalTxIds.createMarker(
                             identifier.keys().id(), requireNonNull(identifier.transactionId()))));
-    return HexadecimalTxIds.recordMarkers(markers, client::submit);
-  }
-
-  private Map<UUID, TransferReceipt> findEntries(BankClient client, List<UUID> keys) {
-    Map<UUID, TransferReceipt> entries = new HashMap<>();
-    keys.stream()
-        .gather(Gatherers.windowFixed(BankClient.MAX_LOOKUP_COUNT))
-        .forEach(page -> entries.putAll(awaiter.awaitCall(client.findEntries(page)).value()));
-    return entries;
+    return HexadecimalTxIds.recordCancellations(markers, client::submit);
   }
 
   private boolean linkTransactionIds(BankClient client, List<PaymentIdentifier> identifiers) {
@@ -183,7 +174,7 @@ public final class PaymentKeySelector {
         identifiers.stream()
             .flatMap(identifier -> Stream.ofNullable(identifier.transactionId()))
             .toList(),
-        keys -> findEntries(client, keys),
+        keys -> PaymentLookup.findEntries(client, keys, awaiter),
         client.withConfirmedNew()::submit);
   }
 

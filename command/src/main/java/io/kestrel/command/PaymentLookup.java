@@ -9,10 +9,12 @@ import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.support.InputException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +70,16 @@ public record PaymentLookup(
       }
     }
     return answer.withValue(new PaymentLookup(null, false, detail));
+  }
+
+  /** Returns the entry that has each of any number of {@code keys}. */
+  public static Map<UUID, TransferReceipt> findEntries(
+      BankClient bank, List<UUID> keys, CallAwaiter awaiter) {
+    Map<UUID, TransferReceipt> entries = new HashMap<>();
+    keys.stream()
+        .gather(Gatherers.windowFixed(BankClient.MAX_LOOKUP_COUNT))
+        .forEach(page -> entries.putAll(awaiter.awaitCall(bank.findEntries(page)).value()));
+    return entries;
   }
 
   private static PaymentLookup combineOutcomes(List<Outcome> outcomes) {

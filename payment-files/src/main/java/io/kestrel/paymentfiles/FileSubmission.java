@@ -232,7 +232,7 @@ final class FileSubmission {
             .toList();
     boolean isRecorded =
         status.keyPolicy() == KeyPolicy.UETR_ONLY
-            ? HexadecimalTxIds.recordMarkers(
+            ? HexadecimalTxIds.recordCancellations(
                 IntStream.range(0, rows.size())
                     .mapToObj(
                         index ->

@@ -630,4 +630,14 @@ class MigratedBankTest extends FileScenario {
         .isEqualTo("0 settled");
     assertThat(submitFile("message.xml", message)).isEqualTo("0 already_settled");
   }
+
+  @Test
+  void failedUetrHidesNoPaymentOfItsTxId() {
+    ledger.paymentResult = ResultCode.INSUFFICIENT_FUNDS;
+    recordReleasedTransaction(/* isFirstRelease= */ true, "TX-1", UETR);
+    ledger.paymentResult = ResultCode.OK;
+    recordSecondReleaseTransaction("TX-1", null, "rent");
+
+    assertThat(submitTransaction("TX-1", UETR, "rent")).isEqualTo("1 conflict");
+  }
 }

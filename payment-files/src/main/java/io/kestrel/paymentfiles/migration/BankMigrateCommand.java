@@ -6,10 +6,13 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.BankIdentity;
 import io.kestrel.client.Feed;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.Verified;
 import io.kestrel.client.internal.legacy.ResendIndex;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
+import io.kestrel.command.PaymentLookup;
 import io.kestrel.command.ProgressBar;
+import io.kestrel.command.Staleness;
 import io.kestrel.command.profile.ConnectionOptions;
 import io.kestrel.command.profile.KeyPolicyFile;
 import io.kestrel.command.profile.ProfileConnection;
@@ -83,6 +86,9 @@ public final class BankMigrateCommand implements Callable<Integer> {
       long position = identity.migrationPosition();
       Path directory = position == 0 ? null : buildIndex(connection, position);
       Path resendIndexFile = directory == null ? null : writeResendIndex(connection, directory);
+      if (policy != KeyPolicy.UETR_ONLY) {
+        linkHistory(connection);
+      }
       output.print(
           new Result(bank.getBankId(), position, policy.getName(), directory, resendIndexFile),
           directory == null
@@ -138,6 +144,30 @@ public final class BankMigrateCommand implements Callable<Integer> {
     FeedIndexer.buildIndex(
         directory, position, (first, end, consumer) -> readPages(connection, first, end, consumer));
     return directory;
+  }
+
+  /** Entries that follow the ledger's current size are not read, so a busy bank's scan ends. */
+  private void linkHistory(ProfileConnection connection) {
+    BankClient bank = connection.getBank().withConfirmedNew();
+    HistoryLinker linker =
+        new HistoryLinker(
+            keys -> PaymentLookup.findEntries(bank, keys, connection::await), bank::submit);
+    long endPosition = connection.await(bank.getIdentity()).checkpoint().size();
+    try (Feed feed = bank.openFeed(0, bank.getRecoveryCount());
+        ProgressBar progress = output.startProgressBar("Linking")) {
+      long position = 0;
+      while (position < endPosition) {
+        Verified<List<TransferReceipt>> page = feed.readAcrossGaps().join();
+        if (page.value().isEmpty()) {
+          Staleness.requireCurrent(page);
+          return;
+        }
+        linker.linkEntries(
+            page.value().stream().filter(entry -> entry.getBankId() == bank.getBankId()).toList());
+        position = page.value().getLast().getPosition() + 1;
+        progress.update(Math.min(position, endPosition), endPosition);
+      }
+    }
   }
 
   private static Path writeResendIndex(ProfileConnection connection, Path directory)

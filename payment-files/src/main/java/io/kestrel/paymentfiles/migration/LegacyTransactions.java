@@ -255,7 +255,13 @@ final class LegacyTransactions {
     }
     // Before the migration, a TxId did not have to be unique beside a UETR.
     boolean ignoresTxId =
-        firstEntry != null && ledger.isLegacyEntry(firstEntry) && lastEntry != null;
+        firstEntry != null
+            && ledger.isLegacyEntry(firstEntry)
+            && lastEntry != null
+            // A failure must not hide a resend that was paid under the TxId alone.
+            && (firstEntry.getResult() == ResultCode.OK
+                || lastEntry.getResult() != ResultCode.OK
+                || !mayBePayment(row, lastEntry));
     return new RowPlan.Send(row.withKeys(first.key(), ignoresTxId ? null : last.key()));
   }
 

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class BankMigrationTest extends PaymentScenario {
   private static final UUID LETTER_UUID = UUID.fromString("a0000000-0000-4000-8000-00000000000b");
@@ -190,6 +191,18 @@ final class BankMigrationTest extends PaymentScenario {
         .isTrue();
     assertThat(await(payee.findNextIncomingPayment(1, UETR)).value()).isEmpty();
     assertThat(await(bank.findIncomingPayment(0, UETR)).value()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A submission does not read the migration's position, so a later entry may be of 0.1.0.",
+      withExceptions = AssertionError.class)
+  void comparesAHexadecimalReferenceThatFollowsTheMigration() {
+    migrateBank();
+    assertSaved(submitTransfer(createPayment(UETR, 10, "0a".repeat(16))), OK);
+
+    assertConflict(submitTransfer(createPayment(UETR, 10, "")));
   }
 
   @Test
