@@ -52,7 +52,7 @@ class UetrOnlyResendTest {
         0,
         "result ok");
     assertCommand(
-        SUBMIT.replace("--amount 1", "--amount 7")
+        SUBMIT.replace("--amount 1", "--amount 0.50")
             + " --id "
             + PaymentKeys.deriveFromTransactionId("MONTHLY")
             + " --reference "
