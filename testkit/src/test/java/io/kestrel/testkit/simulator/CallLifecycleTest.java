@@ -73,6 +73,7 @@ class CallLifecycleTest {
     EXPORT_RECEIPT,
     FIND_ENTRIES,
     FIND_INCOMING_PAYMENT,
+    FIND_NEXT_INCOMING_PAYMENT,
     FIND_OUTCOMES,
     FIND_TRANSFER,
     FIND_TRANSFERS,
@@ -211,6 +212,7 @@ class CallLifecycleTest {
       case EXPORT_RECEIPT -> bank.exportReceipt(reservation);
       case FIND_ENTRIES -> bank.findEntries(List.of(ID));
       case FIND_INCOMING_PAYMENT -> bank.findIncomingPayment(OTHER_BANK_ID, ID);
+      case FIND_NEXT_INCOMING_PAYMENT -> bank.findNextIncomingPayment(0, ID);
       case FIND_OUTCOMES -> bank.findOutcomes(List.of(ID));
       case FIND_TRANSFER -> bank.findTransfer(ID);
       case FIND_TRANSFERS -> bank.findTransfers(List.of(ID));
