@@ -9,12 +9,12 @@
 **Fix.** An exported receipt now has a checkpoint that covers the resend's own entry. If that is beyond the kept prefix, `adopt` prints `Repeat`, and `ReceiptFile.needsResubmission` is true. Reading the checkpoint alone failed: a replica proves the first entry before the resend executes.
 The manual has banks repeat such resends with all their IDs first.
 
-**Second fix.** The new network cannot know a void ID, but the client that added it can. It now logs each added ID beside its state file before it reports the resend's outcome.
-After a recovery it submits or cancels such an ID only together with the payment's first one, which restores the link. That is right whether the link, the payment, both or neither were kept.
+**Second fix.** The new network cannot know a void ID, but the client that added it can. In Java and TypeScript, it now logs each added ID beside its state file before it reports the resend's outcome.
+After a recovery it submits or cancels such an ID only together with the payment's first one, which restores the link. The log also says whether the ID was a UETR, since a `TxId` that is sent as one would exclude the true UETR. That is right whether the link, the payment, both or neither were kept.
 
 A second hold in the ledger, which each bank ends by itself, was considered. The bank would have to repeat its resends during that hold, and only the duplicate check of a batch tells a resend from a new payment.
 
-**What remains.** A client without that file knows nothing of the ID: another machine, a custom store, the TypeScript client, or 0.4.0 as the resender. The bank must then repeat the resend first, as the manual says. A receipt that 0.4.0 exported can still be reported as kept.
+**What remains.** A client without that file knows nothing of the ID: another machine, a custom store, or 0.4.0 as the resender. The bank must then repeat the resend first, as the manual says. A receipt that 0.4.0 exported can still be reported as kept.
 
 **Cost.** One shared sync for a resend that adds an ID, and one read for its export. A receipt that was exported late is also reported, and its repetition is harmless.
 

@@ -1,3 +1,4 @@
+import { AddedIds } from "./added-ids.js";
 import { Cluster } from "./cluster.js";
 import type { Configuration } from "./configuration.js";
 import { SigningContext } from "./crypto.js";
@@ -50,6 +51,7 @@ const CLOSED_DETAIL = "CONNECTION_CLOSED: the application closed the client";
 export class BankClient {
   private readonly cluster: Cluster;
   private readonly sentIds: SentIds;
+  private readonly addedIds: AddedIds;
   private readonly openSubmissions: OpenSubmissions;
   private readonly sender: Sender;
   private readonly keyPolicy: KeyPolicy;
@@ -87,6 +89,11 @@ export class BankClient {
     this.sentIds = new SentIds(
       { networkId: recovery?.firstNetworkId ?? networkId, bankId, clusterId },
       options.stateFile,
+    );
+    this.addedIds = new AddedIds(
+      `${this.sentIds.getPath()}.added-ids`,
+      bankId,
+      recovery?.firstVoidPositions.length ?? 0,
     );
     this.openSubmissions = new OpenSubmissions(clusterId, this.sentIds, (submission, ids) =>
       this.sender.addSubmission(submission, ids),
@@ -146,14 +153,28 @@ export class BankClient {
     isResubmission: boolean,
   ): Promise<Outcome[]> {
     const deadlineMillis = performance.now() + timeoutMillis;
+    const linkedItems = (this.keyPolicy === "uetr_only" ? items.map(omitTxId) : items).map((item) =>
+      this.addedIds.restoreLink(item),
+    );
     const submission = new Submission(
-      this.keyPolicy === "uetr_only" ? items.map(omitTxId) : items,
+      linkedItems,
       deadlineMillis,
       this.sentIds.getLogOffset(),
       () => this.cluster.mayHaveHistory(),
       this.resendIndex,
     );
-    const outcomes = this.awaitOutcomes(submission, timeoutMillis, isResubmission);
+    const outcomes = this.awaitOutcomes(submission, timeoutMillis, isResubmission).then(
+      async (results) => {
+        // A payment is saved whether or not its link can be logged.
+        const recording = this.addedIds
+          .recordLinks(linkedItems, results)
+          .catch((error: unknown) =>
+            process.emitWarning(`an added ID was not logged: ${String(error)}`),
+          );
+        await awaitWithTimeout(recording, this.stateTimeoutMillis);
+        return results;
+      },
+    );
     this.calls.set(submission, outcomes);
     return outcomes.finally(() => this.calls.delete(submission));
   }

@@ -79,6 +79,10 @@ export class SentIds {
     }
   }
 
+  getPath(): string {
+    return this.log.path;
+  }
+
   /** Returns the `logOffset` of a submission that begins now. */
   getLogOffset(): number {
     try {

@@ -65,6 +65,26 @@ function recordClaim(id: string, reference: string): void {
   region.recordItem(claim, UNKNOWN_PAYER_ACCOUNT);
 }
 
+for (const [keptId, addedId] of [
+  [first, second],
+  [second, first],
+] as const) {
+  test(`a retry by a void added ${addedId === first ? "UETR" : "TxId"} pays nothing`, async () => {
+    assert.equal(await submitPayment(keptId), "saved 0");
+    const keptKeys = new Set(region.ledger.keys());
+    assert.equal(await submitPayment(first, { alternateId: second }), "saved 0");
+    await client.close();
+    for (const key of [...region.ledger.keys()].filter((key) => !keptKeys.has(key))) {
+      region.ledger.delete(key);
+    }
+    client = region.openRecoveredClient();
+
+    assert.equal(await submitPayment(addedId), "saved 0");
+    assert.equal(await submitPayment(first, { alternateId: second }), "saved 0");
+    assert.equal(region.paymentCount, 1);
+  });
+}
+
 test("cancelling the keys of a conflict is a conflict, in either order", async () => {
   assert.equal(await submitPayment(first), "saved 0");
   assert.equal(await submitPayment(first, { alternateId: second, amount: 900n }), "conflict 0");

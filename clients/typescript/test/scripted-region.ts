@@ -23,6 +23,7 @@ export class ScriptedRegion extends EventEmitter {
   /** The encoded item, result code and first link of the entry that recorded each key. */
   readonly ledger = new Map<string, Buffer>();
   paymentCount = 0;
+  private recovery: BankClientOptions["genesis"]["recovery"];
   isBankMigrated = true;
   hasBankStartedMigrated = true;
   lookupCount = 0;
@@ -54,12 +55,19 @@ export class ScriptedRegion extends EventEmitter {
     return extendStateTimeout(this.openUnmodifiedClient(overrides));
   }
 
+  /** Opens a client whose genesis has one recovery. */
+  openRecoveredClient(): BankClient {
+    const firstVoidPositions = [1n];
+    this.recovery = { firstVoidPositions, firstNetworkId: this.signing.networkId };
+    return this.openClient({ firstVoidPositions });
+  }
+
   openUnmodifiedClient(overrides: Partial<BankClientOptions> = {}): BankClient {
     const key = this.keys.publicKey.export({ type: "spki", format: "der" }).subarray(-32);
     const voters = [{ identityKey: key, signingKey: key, apiAddress: "", complete: true }];
     const regions = new Map([["home", { ...EPOCH_ID, voters }]]);
     const client = new BankClient({
-      genesis: { networkId: this.signing.networkId, regions },
+      genesis: { networkId: this.signing.networkId, regions, recovery: this.recovery },
       region: "home",
       bankId: 1,
       keyId: 0,

@@ -102,12 +102,12 @@ public final class Backup {
 
   /**
    * Throws unless {@code target} is absent, empty, the root of an empty file system, or the new
-   * directory of a first voter.
+   * directory of a first voter. A copy that failed before its label counts as empty.
    */
   public static void requireEmptyTarget(Path target) throws FileSystemException {
     if (Files.exists(target)
         && !isNewFirstVoter(target)
-        && !Set.of("lost+found").containsAll(new FileSystemDirectory(target).listFiles(""))) {
+        && !Set.of("lost+found", FileStorage.LOCK_FILE_NAME, DataLabel.TEMPORARY_NAME).containsAll(new FileSystemDirectory(target).listFiles(""))) {
       throw new FileSystemException(
           target.toString(),
           null,

@@ -18,7 +18,7 @@ record DataLabel(
     @Nullable Hash networkId, @Nullable Integer clusterId, @Nullable PublicKey identityKey)
     implements Encodable {
   private static final String FILE_NAME = "label";
-  private static final String TEMPORARY_NAME = "label.incomplete";
+  static final String TEMPORARY_NAME = "label.incomplete";
   private static final int VERSION = 1;
 
   /** Returns a label without any field if the file is absent, as in version 0.1.0, or damaged. */

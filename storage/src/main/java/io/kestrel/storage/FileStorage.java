@@ -36,7 +36,7 @@ import java.util.stream.Stream;
 
 /** A data directory of the real file system, locked against other processes, with its writers. */
 public final class FileStorage implements AutoCloseable {
-  private static final String LOCK_FILE_NAME = "lock";
+  static final String LOCK_FILE_NAME = "lock";
 
   private static final long LOCK_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_LOCK_ATTEMPT_COUNT = 600;

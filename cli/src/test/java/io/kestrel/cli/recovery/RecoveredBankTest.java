@@ -54,6 +54,7 @@ class RecoveredBankTest {
       old.runApprovedCommand("bank", "add-key", 3, "--key", old.createKey("replacement"));
       assertSuccess(submitPayment(old, "--tx-id=T1", "--receipt-file=" + getFile("first")));
       assertSuccess(submitPayment(old, "--tx-id=T2"));
+      assertSuccess(submitPayment(old, "--id=" + new UUID(1, 3)));
       long size = settleGroup(old, "kept");
       assertThat(
               Polling.waitUntil(
@@ -76,6 +77,7 @@ class RecoveredBankTest {
           submitPayment(
               old, "--tx-id=T1", "--id=" + new UUID(1, 1), "--receipt-file=" + getFile("resend")));
       assertSuccess(submitPayment(old, "--tx-id=T2", "--id=" + new UUID(1, 2)));
+      assertSuccess(submitPayment(old, "--tx-id=T3", "--id=" + new UUID(1, 3)));
       settleGroup(old, "lost");
       assertSuccess(runAs(old, "other", "bank", "migrate", "--uetr-only"));
       assertSuccess(runAs(old, "sdk", "bank", "migrate", "--uetr-only"));
@@ -125,6 +127,16 @@ class RecoveredBankTest {
 
     assertSuccess(retry);
     assertThat(readPayeeBalance()).as("balance after %s", retry).isEqualTo(balanceBefore);
+  }
+
+  @Test
+  void retryByAVoidAddedTxIdAlonePaysNothingAndLeavesTheUetrValid() {
+    String balanceBefore = readPayeeBalance();
+
+    assertSuccess(submitPayment(next, "--tx-id=T3"));
+    assertSuccess(submitPayment(next, "--tx-id=T3", "--id=" + new UUID(1, 3)));
+
+    assertThat(readPayeeBalance()).isEqualTo(balanceBefore);
   }
 
   @Test

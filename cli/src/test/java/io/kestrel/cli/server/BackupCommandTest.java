@@ -201,6 +201,14 @@ class BackupCommandTest {
   }
 
   @Test
+  void repeatsAFirstBackupThatFailedBeforeItsLabel(@TempDir Path target) throws IOException {
+    Files.createFile(target.resolve("lock"));
+    Files.createFile(target.resolve("label.incomplete"));
+
+    assertThat(extendBackup(target).output()).startsWith("Wrote the backup");
+  }
+
+  @Test
   void extendsABackupWithoutALabel(@TempDir Path copy) throws IOException {
     PathUtils.copyDirectory(earlierBackups.getLast(), copy);
     Files.delete(copy.resolve("label"));

@@ -3,6 +3,8 @@ package io.kestrel.client.state;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.protocol.file.PrivateFiles;
+import java.io.OutputStream;
 import io.kestrel.protocol.file.DurableDirectories;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.io.BufferedReader;
@@ -21,12 +23,20 @@ import java.util.regex.Pattern;
 /**
  * The IDs that resends have added to earlier payments, in a file that several processes append to.
  * A recovery can keep such a payment and void the resend's entry. Each line has a recovery count, a
- * bank ID, the added ID and the ID of the payment's first entry. Thread-safe.
+ * bank ID, the added ID, and the fields of its {@link Link}. Thread-safe.
  */
 public final class AddedIdLog {
+  /**
+   * The payment of an added ID.
+   *
+   * @param firstId the ID of its first entry
+   * @param isUetr whether the added ID is its UETR, of which it can have only one
+   */
+  public record Link(UUID firstId, boolean isUetr) {}
+
   private static final String UUID_PATTERN = "([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})";
   private static final Pattern LINE =
-      Pattern.compile("([0-9]{1,2}) ([0-9]{1,10}) " + UUID_PATTERN + " " + UUID_PATTERN);
+      Pattern.compile("([0-9]{1,2}) ([0-9]{1,10}) " + UUID_PATTERN + " " + UUID_PATTERN + " (true|false)");
 
   private static final int MAX_APPEND_BYTES = 8000;
 
@@ -39,45 +49,42 @@ public final class AddedIdLog {
     this.recoveryCount = recoveryCount;
   }
 
-  /** Returns the ID of the first entry for each key that was added before the last recovery. */
-  public Map<TransferKey, UUID> readEarlierLinks() throws IOException {
-    Map<TransferKey, UUID> firstIdsByKey = new HashMap<>();
+  /** Returns the link of each key that was added before the last recovery. */
+  public Map<TransferKey, Link> readEarlierLinks() throws IOException {
+    Map<TransferKey, Link> linksByKey = new HashMap<>();
     if (recoveryCount > 0 && Files.exists(file)) {
       try (BufferedReader reader = Files.newBufferedReader(file, ISO_8859_1)) {
         for (String line = reader.readLine(); line != null; line = reader.readLine()) {
           Matcher fields = LINE.matcher(line);
           // An interrupted append leaves a partial line, whose outcome was not reported.
           if (fields.matches() && Integer.parseInt(fields.group(1)) < recoveryCount) {
-            firstIdsByKey.put(
+            linksByKey.put(
                 TransferKey.create(
                     Integer.parseInt(fields.group(2)), UUID.fromString(fields.group(3))),
-                UUID.fromString(fields.group(4)));
+                new Link(UUID.fromString(fields.group(4)), Boolean.parseBoolean(fields.group(5))));
           }
         }
       }
     }
-    return firstIdsByKey;
+    return linksByKey;
   }
 
   /** Queues a line for {@link #flushLinks}. */
-  public void addLink(int bankId, UUID addedId, UUID firstId) {
-    pendingLines.add(recoveryCount + " " + bankId + " " + addedId + " " + firstId);
+  public void addLink(int bankId, UUID addedId, Link link) {
+    pendingLines.add(recoveryCount + " " + bankId + " " + addedId + " " + link.firstId() + " " + link.isUetr());
   }
 
   /** Returns once the queued lines are durable. Concurrent calls share a sync. */
   public synchronized void flushLinks() throws IOException {
     while (!pendingLines.isEmpty()) {
       StringBuilder text = new StringBuilder("\n");
-      // A larger text would take several writes, between which another process can append.
+      // One write, so that no other process appends inside a line.
       while (text.length() < MAX_APPEND_BYTES && !pendingLines.isEmpty()) {
         text.append(pendingLines.remove()).append('\n');
       }
-      Files.writeString(
-          file,
-          text,
-          StandardOpenOption.CREATE,
-          StandardOpenOption.APPEND,
-          StandardOpenOption.DSYNC);
+      try (OutputStream output = PrivateFiles.openOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND, StandardOpenOption.DSYNC)) {
+ output.write(text.toString().getBytes(ISO_8859_1));
+}
       DurableDirectories.syncDirectory(requireNonNull(file.getParent()));
     }
   }

@@ -26,13 +26,13 @@ import org.jspecify.annotations.Nullable;
 public final class AddedIdLinker {
   private final @Nullable AddedIdLog log;
   private final Executor workerExecutor;
-  private final Map<TransferKey, UUID> firstIdsByKey;
+  private final Map<TransferKey, AddedIdLog.Link> linksByKey;
 
   public AddedIdLinker(@Nullable AddedIdLog log, Executor workerExecutor) {
     this.log = log;
     this.workerExecutor = workerExecutor;
     try {
-      firstIdsByKey = log == null ? Map.of() : log.readEarlierLinks();
+      linksByKey = log == null ? Map.of() : log.readEarlierLinks();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -44,30 +44,36 @@ public final class AddedIdLinker {
       Transfer transfer,
       KeyPolicy keyPolicy,
       BiFunction<Transfer, KeyPolicy, CompletableFuture<Outcome>> submit) {
-    if (log == null || (transfer.alternateId() == null && firstIdsByKey.isEmpty())) {
+    if (log == null || (transfer.alternateId() == null && linksByKey.isEmpty())) {
       return submit.apply(transfer, keyPolicy);
     }
     List<UUID> ids =
         keyPolicy == KeyPolicy.UETR_ONLY && transfer.hasUetr()
             ? List.of(transfer.id())
             : listIds(transfer);
-    UUID firstId =
-        ids.stream()
-            .map(id -> firstIdsByKey.get(TransferKey.create(bankId, id)))
-            .filter(Objects::nonNull)
-            .findFirst()
-            .orElse(null);
+    Transfer linked = restoreLink(bankId, transfer, ids);
     CompletableFuture<Outcome> result =
-        firstId == null || ids.contains(firstId) || !transfer.getKind().allowsAlternateId()
-            ? submit.apply(transfer, keyPolicy)
-            : submit.apply(transfer.withAlternateId(firstId), KeyPolicy.UETR_AND_TX_ID);
+        linked == null ? submit.apply(transfer, keyPolicy) : submit.apply(linked, KeyPolicy.UETR_AND_TX_ID);
     return ids.size() == 1
         ? result
-        : result.thenCompose(outcome -> recordLinks(log, bankId, ids, outcome));
+        : result.thenCompose(outcome -> recordLinks(log, bankId, transfer, outcome));
+  }
+
+  /** Returns null unless {@code ids} have an added ID without the first one of its payment. */
+  private @Nullable Transfer restoreLink(int bankId, Transfer transfer, List<UUID> ids) {
+    for (UUID id : ids) {
+      AddedIdLog.Link link = linksByKey.get(TransferKey.create(bankId, id));
+      if (link != null && !ids.contains(link.firstId()) && transfer.getKind().allowsAlternateId()) {
+        Transfer linked = transfer.withAlternateId(link.firstId());
+        return id.equals(transfer.id()) ? linked.withDerivedId(!link.isUetr()) : linked;
+      }
+    }
+    return null;
   }
 
   private CompletableFuture<Outcome> recordLinks(
-      AddedIdLog target, int bankId, List<UUID> ids, Outcome outcome) {
+      AddedIdLog target, int bankId, Transfer transfer, Outcome outcome) {
+    List<UUID> ids = listIds(transfer);
     List<UUID> firstIds =
         outcome instanceof Outcome.Saved saved ? listIds(saved.receipt().getTransfer()) : ids;
     if (firstIds.containsAll(ids)) {
@@ -75,7 +81,7 @@ public final class AddedIdLinker {
     }
     ids.stream()
         .filter(id -> !firstIds.contains(id))
-        .forEach(id -> target.addLink(bankId, id, firstIds.get(0)));
+        .forEach(id -> target.addLink(bankId, id, new AddedIdLog.Link(firstIds.get(0), transfer.hasUetr() && id.equals(transfer.id()))));
     // The payment is saved whether or not this client can log the link.
     return CompletableFuture.completedFuture(target)
         .thenAcceptAsync(AddedIdLinker::flushLog, workerExecutor)
