@@ -107,7 +107,8 @@ public final class Backup {
   public static void requireEmptyTarget(Path target) throws FileSystemException {
     if (Files.exists(target)
         && !isNewFirstVoter(target)
-        && !Set.of("lost+found", FileStorage.LOCK_FILE_NAME, DataLabel.TEMPORARY_NAME).containsAll(new FileSystemDirectory(target).listFiles(""))) {
+        && !Set.of("lost+found", FileStorage.LOCK_FILE_NAME, DataLabel.TEMPORARY_NAME)
+            .containsAll(new FileSystemDirectory(target).listFiles(""))) {
       throw new FileSystemException(
           target.toString(),
           null,

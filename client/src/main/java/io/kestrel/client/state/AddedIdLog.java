@@ -3,12 +3,12 @@ package io.kestrel.client.state;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.protocol.file.PrivateFiles;
-import java.io.OutputStream;
 import io.kestrel.protocol.file.DurableDirectories;
+import io.kestrel.protocol.file.PrivateFiles;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -36,7 +36,8 @@ public final class AddedIdLog {
 
   private static final String UUID_PATTERN = "([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})";
   private static final Pattern LINE =
-      Pattern.compile("([0-9]{1,2}) ([0-9]{1,10}) " + UUID_PATTERN + " " + UUID_PATTERN + " (true|false)");
+      Pattern.compile(
+          "([0-9]{1,2}) ([0-9]{1,10}) " + UUID_PATTERN + " " + UUID_PATTERN + " (true|false)");
 
   private static final int MAX_APPEND_BYTES = 8000;
 
@@ -71,7 +72,8 @@ public final class AddedIdLog {
 
   /** Queues a line for {@link #flushLinks}. */
   public void addLink(int bankId, UUID addedId, Link link) {
-    pendingLines.add(recoveryCount + " " + bankId + " " + addedId + " " + link.firstId() + " " + link.isUetr());
+    pendingLines.add(
+        recoveryCount + " " + bankId + " " + addedId + " " + link.firstId() + " " + link.isUetr());
   }
 
   /** Returns once the queued lines are durable. Concurrent calls share a sync. */
@@ -82,9 +84,14 @@ public final class AddedIdLog {
       while (text.length() < MAX_APPEND_BYTES && !pendingLines.isEmpty()) {
         text.append(pendingLines.remove()).append('\n');
       }
-      try (OutputStream output = PrivateFiles.openOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND, StandardOpenOption.DSYNC)) {
- output.write(text.toString().getBytes(ISO_8859_1));
-}
+      try (OutputStream output =
+          PrivateFiles.openOutputStream(
+              file,
+              StandardOpenOption.CREATE,
+              StandardOpenOption.APPEND,
+              StandardOpenOption.DSYNC)) {
+        output.write(text.toString().getBytes(ISO_8859_1));
+      }
       DurableDirectories.syncDirectory(requireNonNull(file.getParent()));
     }
   }

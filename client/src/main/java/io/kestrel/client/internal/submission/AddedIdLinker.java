@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -53,7 +52,9 @@ public final class AddedIdLinker {
             : listIds(transfer);
     Transfer linked = restoreLink(bankId, transfer, ids);
     CompletableFuture<Outcome> result =
-        linked == null ? submit.apply(transfer, keyPolicy) : submit.apply(linked, KeyPolicy.UETR_AND_TX_ID);
+        linked == null
+            ? submit.apply(transfer, keyPolicy)
+            : submit.apply(linked, KeyPolicy.UETR_AND_TX_ID);
     return ids.size() == 1
         ? result
         : result.thenCompose(outcome -> recordLinks(log, bankId, transfer, outcome));
@@ -81,7 +82,13 @@ public final class AddedIdLinker {
     }
     ids.stream()
         .filter(id -> !firstIds.contains(id))
-        .forEach(id -> target.addLink(bankId, id, new AddedIdLog.Link(firstIds.get(0), transfer.hasUetr() && id.equals(transfer.id()))));
+        .forEach(
+            id ->
+                target.addLink(
+                    bankId,
+                    id,
+                    new AddedIdLog.Link(
+                        firstIds.get(0), transfer.hasUetr() && id.equals(transfer.id()))));
     // The payment is saved whether or not this client can log the link.
     return CompletableFuture.completedFuture(target)
         .thenAcceptAsync(AddedIdLinker::flushLog, workerExecutor)
