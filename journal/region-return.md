@@ -51,7 +51,7 @@ Each is one run on the reference set-up, with São Paulo cut off for 25 s and wi
 - A follower that has jumped rejects a leader's older imports, so the leader often changes two or three times. The leader is the relay of the cuts, and the next one starts a new connection.
   Making followers wait for the leader's jump showed no gain, on machines or in the simulator. In that run they first jumped to an older snapshot, and the leader did not. Skipping such a snapshot is the next thing to try.
 - A region that is cut off asks for a new term, and such a request never expires. In the first run it completed a majority, so the return changed the coordinator. That was the 588 ms.
-  Suppressing the complaint while no remote batch arrives failed, because deferred batches are appended 600 ms late.
+  Suppressing the complaint while no remote batch arrives failed, because deferred batches are appended 600 ms late. Requests [now expire](bugs/term-request-never-expires.md).
 - Every voter downloads the snapshot from another region. That is 110 KB here, and 15 MB with a million accounts.
 - The limit on the backlog was measured only together with other changes.
 

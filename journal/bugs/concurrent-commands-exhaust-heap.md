@@ -18,10 +18,18 @@
 
 **Fix.** A batch with a command that grows the state has `maxStateBytes`, and execution drops a command beyond it. A dropped command has no entry, so an audit needs no limit.
 The voter that took it answers `capacity_exceeded` once no batch of its region can still hold it. A leader's limit is at least that of the default heap.
-A voter abstains from a lower limit than its own if the commands do not fit it, so that a leader cannot censor them. Every voter accepts a higher one, so unequal heaps halt nothing.
 `StateSize` has the estimates, with 200 bytes for each agent or account of the directory.
 
 **Cost.** A payload version, of 9 more bytes in such a batch. The bug stays in a network until it activates version 5.
-Heaps below the default are protected only up to the default limit. A lying leader can name no limit, and so order commands that the operators have signed and a voter has refused.
+Heaps below the default are protected only up to the default limit.
 
-**Tests.** `ConcurrentGrowthTest`, whose case under rules 4 is an expected failure, `StateSizeTest` and `StateCapacityTest`.
+**The first version let a liar name no limit,** because every voter accepted a higher limit than its own. It abstained from a lower one instead, so each smaller leader cost a timeout. Both were found by reading. Now:
+
+- A leader names the default limit if the commands fit it, and otherwise what they need plus 32 MiB, up to its own.
+- A voter abstains from a limit above its own, and accepts every other from the default's on.
+- If a certified limit drops a command that fits a voter's heap, that voter suspects the leader afterwards. A liar so cannot censor, and nothing stalls.
+- A command that has outlasted a leader gets the default limit and causes no suspicion, until its reservation ends after 20 s. Without that, two large and two small heaps would replace each other's leaders for as long as it is resent.
+
+With unequal heaps, such a command still costs one view in 20 s. That cannot be zero: a correct leader with a small heap does exactly what a censor does. A command beyond the default limit that meets an unrelated change of leader is dropped, and must be submitted again.
+
+**Tests.** `ConcurrentGrowthTest`, whose case under rules 4 is an expected failure, `StateSizeTest`, `StateCapacityTest` and `StateLimitTest`.

@@ -7,8 +7,8 @@
 **Cause.** Each return reads its original, but counted as 1 µs of work, and as two keys in the quotas. Voters finished these checks seconds apart.
 
 **Fix.** A request has at most 16 returns. Each counts as 100 µs, and as a request in its bank's quota. A check ends once its request has been dropped.
-The limit applies at admission only, so voters still prepare what a leader of 0.4.0 proposes.
+A batch takes no further return of a bank that has 64 in it. From rules version 5 voters reject a proposal beyond either limit; before that they prepare what a leader of 0.4.0 proposes.
 
 **Cost.** A program that uses the API directly must split larger requests of returns. The SDKs send each return alone.
 
-**Test.** `UndecidedRequestTest.refusesARequestWithTooManyReturns`.
+**Test.** `UndecidedRequestTest.refusesARequestWithTooManyReturns`, `ReadBudgetTest` and two defects of `InvalidProposalTest`.

@@ -66,7 +66,7 @@ final class BatchUrgency {
 
   /**
    * Returns whether {@code header} accepts a cut of the own chain's term, and requests no other
-   * term than the batches before it. A minority's request stands for as long as the term lasts.
+   * term than the batches before it. A minority's request stands for many batches.
    */
   boolean isInSteadyTerm(BatchHeader header, Chain chain) {
     Chain own = chains.findOwnChain();

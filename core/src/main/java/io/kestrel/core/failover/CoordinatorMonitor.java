@@ -290,7 +290,8 @@ public final class CoordinatorMonitor implements ChainListener {
     if (ageNanos > timeoutNanos
         && !hasMajority(
             clusterId -> isHeard(clusterId, ageNanos / 2) && importsUnorderedBatch(clusterId))) {
-      // No term can start, and a request never expires. Once the majority returns, the coordinator
+      // No term can start, and a request outlasts a short outage. Once the majority returns, the
+      // coordinator
       // gets half of the timeout.
       timeoutStartNanos = nowNanos - timeoutNanos / 2;
       ownSlowNanos = nowNanos;

@@ -16,6 +16,7 @@ public final class CutMerge implements MergeProtocol {
   private final CutExecutor executor;
   private final Ledger ledger;
   private final ImportRules importRules;
+  private final TermRequestAge requestAge;
   private final MergePlanner planner;
   private final CommitTracker commitTracker;
   private @Nullable CutId votedCut;
@@ -24,7 +25,8 @@ public final class CutMerge implements MergeProtocol {
     this.executor = executor;
     this.ledger = ledger;
     this.importRules = new ImportRules(chains);
-    this.planner = new MergePlanner(chains, importRules, executor, ledger);
+    this.requestAge = new TermRequestAge(chains, ledger);
+    this.planner = new MergePlanner(chains, importRules, executor, ledger, requestAge);
     this.commitTracker = new CommitTracker(chains);
   }
 
@@ -65,7 +67,9 @@ public final class CutMerge implements MergeProtocol {
             topology,
             executor.getNetworkEpochStart(),
             importRules.getImportedHeaders(header.imports()),
-            complainedTerm);
+            complainedTerm,
+            requestAge.mayBeExpired(parent)
+                && header.merge().requestedTerm() < parent.merge().requestedTerm());
     if (!header.merge().equals(expected)) {
       throw new VerificationException("%s, expected %s".formatted(header.merge(), expected));
     }
@@ -74,6 +78,7 @@ public final class CutMerge implements MergeProtocol {
   @Override
   public void recordHeader(BatchHeader header) {
     commitTracker.recordHeader(header);
+    requestAge.recordHeader(header);
   }
 
   @Override

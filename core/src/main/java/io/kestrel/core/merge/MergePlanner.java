@@ -35,8 +35,15 @@ final class MergePlanner {
   private final ImportRules importRules;
   private final CutExecutor executor;
   private final Ledger ledger;
+  private final TermRequestAge requestAge;
 
-  MergePlanner(ChainStore chains, ImportRules importRules, CutExecutor executor, Ledger ledger) {
+  MergePlanner(
+      ChainStore chains,
+      ImportRules importRules,
+      CutExecutor executor,
+      Ledger ledger,
+      TermRequestAge requestAge) {
+    this.requestAge = requestAge;
     this.chains = chains;
     this.importRules = importRules;
     this.executor = executor;
@@ -96,7 +103,8 @@ final class MergePlanner {
             topology,
             executor.getNetworkEpochStart(),
             importRules.getImportedHeaders(imports),
-            complainedTerm);
+            complainedTerm,
+            requestAge.isExpired(parent));
     boolean urgent =
         leavesBacklog
             || changesTerm(parent.merge(), merge)
@@ -121,7 +129,7 @@ final class MergePlanner {
   private static boolean changesTerm(MergeFields before, MergeFields after) {
     return after.networkEpoch() != before.networkEpoch()
         || after.term() != before.term()
-        || after.requestedTerm() != before.requestedTerm()
+        || after.requestedTerm() > before.requestedTerm()
         || after.acceptedCut().networkEpoch() != before.acceptedCut().networkEpoch()
         || after.acceptedCut().term() != before.acceptedCut().term();
   }

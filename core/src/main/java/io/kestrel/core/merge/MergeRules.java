@@ -32,13 +32,15 @@ public final class MergeRules {
    * @param networkEpochStart the cut that began that network epoch; used if the child enters it
    * @param importedHeaders the newest header that the child imports of each other chain
    * @param complainedTerm the highest term that f + 1 complaints in the child reach, or 0
+   * @param isRequestExpired whether the child drops the parent's request for a term
    */
   public static MergeFields computeFields(
       BatchHeader parent,
       Topology topology,
       CutId networkEpochStart,
       List<BatchHeader> importedHeaders,
-      long complainedTerm) {
+      long complainedTerm,
+      boolean isRequestExpired) {
     int networkEpoch = topology.networkEpoch();
     MergeFields previous =
         parent.merge().networkEpoch() == networkEpoch
@@ -47,7 +49,7 @@ public final class MergeRules {
     List<BatchHeader> peers = new ArrayList<>(importedHeaders);
     peers.removeIf(header -> header.merge().networkEpoch() != networkEpoch);
 
-    long requestedTerm = Math.max(previous.requestedTerm(), complainedTerm);
+    long requestedTerm = Math.max(isRequestExpired ? 0 : previous.requestedTerm(), complainedTerm);
     long term = Math.max(previous.term(), findMajorityRequest(topology, requestedTerm, peers));
     for (BatchHeader peer : peers) {
       term = Math.max(term, peer.merge().term());

@@ -8,7 +8,7 @@ import io.kestrel.protocol.codec.Encodable;
  * A cluster's state in the consensus on cuts, carried by each of its headers.
  *
  * @param term the latest term that the cluster has joined; it accepts no cut of an earlier one
- * @param requestedTerm the highest term that f + 1 of its voters have asked for
+ * @param requestedTerm the highest term that f + 1 of its voters have asked for, until it expires
  * @param acceptedCut the latest cut that it has accepted; the batch itself if that is a cut
  * @param parentCut the cut that this batch extends if it is a cut, otherwise {@link CutId#GENESIS}
  */

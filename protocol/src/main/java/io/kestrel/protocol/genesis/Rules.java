@@ -114,4 +114,9 @@ public record Rules(int version) {
   public boolean limitsReturns() {
     return version >= V5;
   }
+
+  /** Returns whether a cluster drops a request for a term that no majority has joined. */
+  public boolean expiresTermRequests() {
+    return version >= V5;
+  }
 }

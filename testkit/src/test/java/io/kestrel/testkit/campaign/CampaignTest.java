@@ -103,7 +103,17 @@ class CampaignTest {
         .as("replay with: kestrel simulate --scenario combined --seeds 1 --first-seed SEED")
         .isEmpty();
     assertThat(result.seedCountByEvent())
-        .containsKeys("snapshot_installed", "result_duplicate_alternate_id", "result_migrated");
+        .containsKeys(
+            "snapshot_installed",
+            "result_duplicate_alternate_id",
+            "result_migrated",
+            "result_balance_overflow",
+            "lie_unsigned_request");
+  }
+
+  /** A detector of {@code MutationTest}. */
+  void runCombinedSeed(int seed) {
+    new CombinedScenario(seed).run();
   }
 
   @Test

@@ -121,7 +121,8 @@ public final class ChainHarness {
             ledger.getTopology(),
             executor.getNetworkEpochStart(),
             importRules.getImportedHeaders(imports),
-            complainedTerm);
+            complainedTerm,
+            /* isRequestExpired= */ false);
     return createChild(parent, imports, merge, payload);
   }
 

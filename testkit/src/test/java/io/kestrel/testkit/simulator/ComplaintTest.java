@@ -2,10 +2,12 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.core.failover.CoordinatorMonitor;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a cluster requests a new term, and whose. */
@@ -36,6 +38,27 @@ class ComplaintTest {
 
     assertThat(simulation.getLog().getCount("term_changed")).isZero();
     simulation.finish(TIMEOUT);
+  }
+
+  /** Two of three regions each prefer Singapore for a second. */
+  @ParameterizedTest
+  @CsvSource({"5, true", "15, false"})
+  void onlyConcurrentRequestsReplaceTheCoordinator(int gapSeconds, boolean isReplaced)
+      throws ReflectiveOperationException {
+    Simulation simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4)).start();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    for (int clusterId = 1; clusterId <= 2; clusterId++) {
+      for (SimulatedReplica voter : simulation.getReplicas(clusterId)) {
+        ((CoordinatorMonitor)
+                ReviewScenario.readField(voter.getReplica(), "ordering", "coordinatorMonitor"))
+            .preferCluster(SINGAPORE, Duration.ofSeconds(1).toNanos());
+      }
+      simulation.runFor(Duration.ofSeconds(gapSeconds));
+    }
+
+    assertThat(simulation.getLog().getCount("term_changed") > 0).isEqualTo(isReplaced);
+    assertThat(simulation.getLog().getCount("view_changed")).isZero();
   }
 
   /** Singapore's batches reach the coordinator, and other regions lack them for seconds. */

@@ -3,14 +3,21 @@ package io.kestrel.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.core.verification.CheckCost;
+import io.kestrel.protocol.api.ClientFrame;
+import io.kestrel.protocol.api.FindSettlement;
 import io.kestrel.protocol.entry.Returns;
+import io.kestrel.protocol.receipt.FrameBytes;
+import io.kestrel.protocol.receipt.SettlementQuery;
 import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.protocol.transfer.TransferKey;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +25,7 @@ import org.junit.jupiter.api.Test;
 class ReadBudgetTest extends MembershipScenario {
   private static final int BANK_ID = 0;
   private static final int OTHER_BANK_ID = 1;
-  private static final int OLD_PAYMENT_COUNT = 4_096;
+  private static final int OLD_PAYMENT_COUNT = 3_840;
   private static final long BLOCK_READ_NANOS = 250_000;
 
   private long idCount;
@@ -93,6 +100,48 @@ class ReadBudgetTest extends MembershipScenario {
     assertThat(getEventCount("view_changed")).isZero();
   }
 
+  /** No peer serves the blocks of the payer's keys, so the payee's search for one never ends. */
+  @Test
+  void settlementReadsWaitInTheQueueOfTheirCaller() {
+    startNetwork(4);
+    SimulatedReplica returning = listFollowers(FRANKFURT).getFirst();
+    returning.kill();
+    TransferReceipt searched = submitUntilSaved(BANK_ID, createPayment());
+    TransferReceipt other = submitUntilSaved(BANK_ID, createPayment());
+    simulation.runFor(LONG_OUTAGE);
+    TransferKey searchedKey = TransferKey.create(BANK_ID, searched.getTransfer().id());
+    interceptor.setRule(
+        SyncInterceptor.dropOldEntries(
+            transmission -> {
+              if (!(transmission.getMessage() instanceof SyncRequest.GetRunBlocks request)
+                  || !request.keys().contains(searchedKey)) {
+                transmission.deliver();
+              }
+            }));
+    returning.start();
+    waitUntilVoting(returning);
+    simulation.runFor(TIME_TO_VOTE);
+    long blockRequestCount = getEventCount("id_blocks_requested");
+    SettlementQuery query =
+        new SettlementQuery.IncomingPayment(BANK_ID, searched.getTransfer().id(), OTHER_BANK_ID);
+    new FrameClient(simulation, returning)
+        .authenticateBank(OTHER_BANK_ID)
+        .startCall(
+            ClientFrame.newBuilder()
+                .setFindSettlement(
+                    FindSettlement.newBuilder()
+                        .setQuery(FrameBytes.encode(query))
+                        .setLedgerSize(other.getPosition())));
+    simulation.runFor(Duration.ofMillis(100));
+    assertThat(getEventCount("id_blocks_requested")).isGreaterThan(blockRequestCount);
+
+    CompletableFuture<long[]> lookup =
+        IndexChecker.resolveKeys(returning.getReplica(), other.getTransfer().listKeys(BANK_ID));
+
+    assertThat(simulation.await("the payer's look-up", lookup, Duration.ofMillis(200)))
+        .containsExactly(other.getPosition());
+  }
+
   private static void delayBlocks(SyncInterceptor.Transmission transmission) {
     transmission.deliverAfter(
         transmission.getMessage() instanceof SyncResponse.RunBlocks response
@@ -103,8 +152,8 @@ class ReadBudgetTest extends MembershipScenario {
   private void submitInRequests(List<Transfer> payments) {
     FrameClient client =
         new FrameClient(simulation, getLeader(FRANKFURT)).authenticateBank(BANK_ID);
-    for (int start = 0; start < payments.size(); start += 512) {
-      client.submit(BANK_ID, payments.subList(start, start + 512));
+    for (int start = 0; start < payments.size(); start += 480) {
+      client.submit(BANK_ID, payments.subList(start, start + 480));
       simulation.runFor(Duration.ofSeconds(1));
     }
   }

@@ -3,6 +3,8 @@ package io.kestrel.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.chain.Peer;
+import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.exchange.BatchExchange;
 import io.kestrel.core.replica.Replica;
 import io.kestrel.core.runtime.Network;
@@ -13,9 +15,16 @@ import io.kestrel.core.sync.message.SyncMessage;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.protocol.batch.ChainHeights;
+import io.kestrel.protocol.command.MemberOperation;
+import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.genesis.SnapshotInterval;
+import io.kestrel.protocol.membership.Member;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.platform.commons.support.ReflectionSupport;
@@ -64,6 +73,29 @@ final class RetiredPeerTest extends MembershipScenario {
     runUntil("all answers", () -> answers.size() == 4);
 
     assertThat(answers).hasOnlyElementsOfType(SyncResponse.Unavailable.class);
+  }
+
+  @Test
+  void keyOfARetiredRegionJoinsAnotherRegion() throws ReflectiveOperationException {
+    createNetwork(settings -> settings.withSnapshotInterval(SnapshotInterval.DEFAULT), 4, 4, 4);
+    simulation.start();
+    simulation.await(
+        "retirement", simulation.getOperator().retireRegion(SAO_PAULO, FRANKFURT), TIMEOUT);
+    PublicKey key = simulation.getReplicas(SAO_PAULO).getFirst().getMember().identityKey();
+    Member member = new Member("reused", key, "reused:7000", "reused:7001");
+
+    CompletableFuture<ResultCode> addition =
+        simulation
+            .getOperator()
+            .submit(
+                new Scope.RegionScope(FRANKFURT), List.of(new MemberOperation.AddMember(member)));
+    assertThat(simulation.await("the addition", addition, TIMEOUT)).isEqualTo(ResultCode.OK);
+    simulation.runUntilVotersAreCurrent(TIMEOUT);
+
+    PeerDirectory directory =
+        (PeerDirectory)
+            ReviewScenario.readField(getLeader(FRANKFURT).getReplica(), "state", "directory");
+    assertThat(directory.findPeer(key)).isEqualTo(new Peer(FRANKFURT, member));
   }
 
   @Test
