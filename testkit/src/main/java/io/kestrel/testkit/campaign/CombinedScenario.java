@@ -18,6 +18,7 @@ import io.kestrel.testkit.disk.SimulatedDisk;
 import io.kestrel.testkit.simulator.ExtremeAmountTraffic;
 import io.kestrel.testkit.simulator.IdentityTraffic;
 import io.kestrel.testkit.simulator.IndexChecker;
+import io.kestrel.testkit.simulator.LyingBank;
 import io.kestrel.testkit.simulator.SimulatedBanks;
 import io.kestrel.testkit.simulator.SimulatedOperator;
 import io.kestrel.testkit.simulator.Simulation;
@@ -136,6 +137,9 @@ final class CombinedScenario implements Scenario {
   /** The region's batches are ordered while it receives nothing, so its snapshot skips them. */
   private void runAbsence(FaultMix faults, int clusterId) {
     String region = simulation.getRegions().get(clusterId);
+    LyingBank residentBank =
+        new LyingBank(simulation, SimulatedBanks.getFirstBankId(clusterId) + 1);
+    residentBank.sendFurtherUetr(clusterId);
     faults.injectFaults(Duration.ofSeconds(1), MEAN_FAULT_GAP_MILLIS);
     for (int count = random.nextInt(3); count > 0; count--) {
       int bankId = SimulatedBanks.getFirstBankId(random.nextInt(REGION_COUNT));
@@ -149,6 +153,7 @@ final class CombinedScenario implements Scenario {
         simulation
             .getLinks()
             .cutLinks((from, to) -> !from.region().equals(region) && to.region().equals(region));
+    residentBank.sendFurtherUetr(clusterId);
     Liar liar = faults.getLies().findLyingLeader(clusterId);
     if (liar != null) {
       liar.insertRequest(timestampMillis -> createUnsignedRequest(clusterId, timestampMillis));
@@ -156,6 +161,7 @@ final class CombinedScenario implements Scenario {
     faults.injectFaults(ABSENCE, MEAN_FAULT_GAP_MILLIS);
     partition.cancel();
     simulation.runFor(Duration.ofSeconds(6));
+    residentBank.sendFurtherUetr(clusterId);
   }
 
   /** Returns a request of the bank that moved last, which is void if any bank has moved. */

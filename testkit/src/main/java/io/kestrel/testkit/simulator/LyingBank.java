@@ -3,6 +3,7 @@ package io.kestrel.testkit.simulator;
 import io.kestrel.core.api.Session;
 import io.kestrel.core.api.call.FrameSink;
 import io.kestrel.core.proposal.OrderingStatus;
+import io.kestrel.ledger.Bank;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.Hello;
 import io.kestrel.protocol.api.Role;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -52,9 +54,40 @@ public final class LyingBank {
       SimulatedProcess process = replica.findProcess();
       if (process != null) {
         List<Transfer> transfers = ids.stream().map(this::createTransfer).toList();
-        process.runTask(() -> submitRequest(replica, process, transfers));
+        process.runTask(
+            () ->
+                submitRequest(
+                    replica,
+                    process,
+                    timeMillis -> createRequest(replica.getClusterId(), timeMillis, transfers)));
       }
     }
+  }
+
+  /**
+   * Sends the leader of {@code clusterId} a payment with a new UETR and the same alternate ID as in
+   * every call. The SDK would first read the earlier links, and so wait for a backfill.
+   */
+  public void sendFurtherUetr(int clusterId) {
+    SimulatedReplica leader = simulation.findLeader(clusterId);
+    SimulatedProcess process = leader == null ? null : leader.findProcess();
+    Bank bank = simulation.getNewestLedger().findBank(bankId);
+    if (leader == null || process == null || bank == null || !bank.isMigrated()) {
+      return;
+    }
+    Transfer payment =
+        simulation.getBanks().createTransfer(bankId).withAlternateId(new UUID(0, bankId));
+    simulation.getBanks().recordSigned(payment);
+    PrivateKey key = simulation.getKeys().getBankKey(bankId);
+    LongFunction<Request> requestFactory =
+        timeMillis ->
+            Request.create(
+                simulation
+                    .getBanks()
+                    .createHeader(clusterId, bankId, timeMillis + LIFETIME_MILLIS, 1),
+                List.of(payment),
+                message -> signing.sign(key, Domain.REQUEST, message));
+    process.runTask(() -> submitRequest(leader, process, requestFactory));
   }
 
   /** Returns a valid transfer, or one that would take another bank's money or create money. */
@@ -75,7 +108,7 @@ public final class LyingBank {
   }
 
   private void submitRequest(
-      SimulatedReplica replica, SimulatedProcess process, List<Transfer> transfers) {
+      SimulatedReplica replica, SimulatedProcess process, LongFunction<Request> requestFactory) {
     HelloSink sink = new HelloSink();
     Session session = replica.getApi().openSession(sink);
     process.schedule(SESSION_NANOS, session::close);
@@ -83,7 +116,7 @@ public final class LyingBank {
     if (sink.hello == null || status == null) {
       return;
     }
-    Request request = createRequest(replica.getClusterId(), status.chainTimeMillis(), transfers);
+    Request request = requestFactory.apply(status.chainTimeMillis());
     PrivateKey key = simulation.getKeys().getBankKey(bankId);
     session.onFrame(
         ClientFrame.newBuilder()
