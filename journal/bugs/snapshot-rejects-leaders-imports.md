@@ -21,4 +21,7 @@ Before that change, 40 simulated returns on links of 2 and 5 Mbit/s already had 
 **Open.** A leader that has not heard of the snapshot still proposes old imports. Six to ten of 40 followers rejected such a proposal in each of two real returns. Fourteen would have replaced the leader.
 `RegionReturnTest.leaderStaysAlthoughItHearsOfTheSnapshotLate` is marked as expected to fail.
 
+Two designs would keep that leader, and both were rejected on paper. Followers could delay their installation until the leader has the snapshot. Or the leader could propose no new imports, and the followers suspend their suspicion.
+Either way the region then waits for its slowest or lying voter, 2 s in the test, where the rejection replaces it at once. Followers cannot tell a late leader from one that pretends to be late, so a liar would add that wait to every return.
+
 **Tests.** The two cases `RegionReturnTest.leaderStaysAlthough…`, and `leaderInstallsItsFollowersSnapshotIfItsOwnSourceIsSlow`.
