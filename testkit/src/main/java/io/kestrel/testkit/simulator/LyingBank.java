@@ -1,9 +1,10 @@
 package io.kestrel.testkit.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.core.api.Session;
 import io.kestrel.core.api.call.FrameSink;
 import io.kestrel.core.proposal.OrderingStatus;
-import io.kestrel.ledger.Bank;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.Hello;
 import io.kestrel.protocol.api.Role;
@@ -71,8 +72,9 @@ public final class LyingBank {
   public void sendFurtherUetr(int clusterId) {
     SimulatedReplica leader = simulation.findLeader(clusterId);
     SimulatedProcess process = leader == null ? null : leader.findProcess();
-    Bank bank = simulation.getNewestLedger().findBank(bankId);
-    if (leader == null || process == null || bank == null || !bank.isMigrated()) {
+    if (leader == null
+        || process == null
+        || !requireNonNull(simulation.getNewestLedger().findBank(bankId)).isMigrated()) {
       return;
     }
     Transfer payment =

@@ -232,18 +232,20 @@ public final class SimulatedBanks {
     int regionCount = simulation.getGenesis().getClusters().size();
     int bankCount = regionCount * BANKS_PER_REGION;
     for (int bankId = 0; bankId < bankCount; bankId++) {
-      operations.addAll(createAdmission(bankId, bankId / BANKS_PER_REGION));
+      operations.addAll(
+          simulation.getGenesis().findRecovery() == null
+              ? createAdmission(bankId, bankId / BANKS_PER_REGION)
+              : List.of(new RegistryOperation.ResumeBank(bankId)));
     }
     CompletableFuture<ResultCode> result =
-        simulation.getGenesis().findRecovery() == null
-            ? simulation.getOperator().submit(Scope.NETWORK, operations)
-            : CompletableFuture.completedFuture(ResultCode.OK);
+        simulation.getOperator().submit(Scope.NETWORK, operations);
     simulation.runUntil(
         "every replica knows the banks",
         () ->
             result.isDone()
                 && simulation.getReplicas().stream()
-                    .allMatch(replica -> replica.getReplica().getLedger().findBank(0) != null),
+                    .map(replica -> replica.getReplica().getLedger().findBank(0))
+                    .allMatch(bank -> bank != null && !bank.suspended()),
         ADMISSION_TIMEOUT);
     for (int clusterId = 0; clusterId < regionCount; clusterId++) {
       RegionConnection connection = simulation.openConnection("banks-" + clusterId, clusterId);
