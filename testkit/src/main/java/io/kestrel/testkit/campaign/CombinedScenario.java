@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Combines the features that decide which keys a batch records. Banks move, lying leaders propose
@@ -118,7 +119,7 @@ final class CombinedScenario implements Scenario {
     for (int count = 0; count < ABSENCE_COUNT; count++) {
       extremeAmounts.submitBurst();
       extremeAmounts.submitBurst();
-      runAbsence(faults, random.nextInt(REGION_COUNT));
+      runAbsence(faults, selectAbsentRegion(faults));
       IndexChecker.checkAbsentKeys(simulation, unsignedKeys);
     }
     IndexChecker.checkResolvedIds(simulation, TIMEOUT);
@@ -134,6 +135,15 @@ final class CombinedScenario implements Scenario {
     simulation.auditLedger();
   }
 
+  /** Prefers a region that a liar leads. */
+  private int selectAbsentRegion(FaultMix faults) {
+    int firstId = random.nextInt(REGION_COUNT);
+    return IntStream.of(firstId, (firstId + 1) % REGION_COUNT)
+        .filter(clusterId -> faults.getLies().findLyingLeader(clusterId) != null)
+        .findFirst()
+        .orElse(firstId);
+  }
+
   /** The region's batches are ordered while it receives nothing, so its snapshot skips them. */
   private void runAbsence(FaultMix faults, int clusterId) {
     String region = simulation.getRegions().get(clusterId);
@@ -141,13 +151,13 @@ final class CombinedScenario implements Scenario {
         new LyingBank(simulation, SimulatedBanks.getFirstBankId(clusterId) + 1);
     residentBank.sendFurtherUetr(clusterId);
     faults.injectFaults(Duration.ofSeconds(1), MEAN_FAULT_GAP_MILLIS);
-    for (int count = random.nextInt(3); count > 0; count--) {
+    for (int count = random.nextInt(1, 3); count > 0; count--) {
       int bankId = SimulatedBanks.getFirstBankId(random.nextInt(REGION_COUNT));
       var _ =
           simulation
               .getOperator()
               .moveBank(bankId, random.nextBoolean() ? clusterId : random.nextInt(REGION_COUNT));
-      simulation.runFor(Duration.ofMillis(random.nextLong(600)));
+      simulation.runFor(Duration.ofMillis(random.nextLong(1_200)));
     }
     Cancellable partition =
         simulation

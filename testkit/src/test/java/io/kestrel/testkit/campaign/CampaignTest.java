@@ -111,9 +111,11 @@ class CampaignTest {
             "lie_unsigned_request");
   }
 
-  /** A detector of {@code MutationTest}. */
-  void runCombinedSeed(int seed) {
-    new CombinedScenario(seed).run();
+  /** A detector of {@code MutationTest}, which stops at the first failure. */
+  void runCombinedSeeds(int firstSeed, int seedStep, int seedCount) {
+    for (int index = 0; index < seedCount; index++) {
+      new CombinedScenario(firstSeed + (long) index * seedStep).run();
+    }
   }
 
   @Test

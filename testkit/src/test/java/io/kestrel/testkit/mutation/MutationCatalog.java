@@ -34,6 +34,7 @@ final class MutationCatalog {
             SettlementMutations.listMutations(),
             CommandMutations.listMutations(),
             IndexMutations.listMutations(),
+            CombinedMutations.listMutations(),
             ArchiveMutations.listMutations(),
             IdentityMutations.listMutations(),
             BankMoveMutations.listMutations(),
