@@ -9,8 +9,11 @@
 **Fix.** A voter also reports the first position that it skipped, and a bank that moved before it goes on paying. The report has the form of an attestation, so that 0.4.0 accepts it.
 `bank move` refuses a new home in which f + 1 voters lack IDs, unless it gets `--allow-backfill`.
 
-**What remains.** The ordering region cannot know the new home's gaps. A proposal that is submitted later, a move through the SDK, and a retirement still make their banks wait.
+**The first fix covered only `bank move`.** The voter that takes a move or a retirement now asks the new home's voters itself, and refuses if f + 1 report a gap and fewer report none.
+A new home that is silent, or runs 0.4.0, passes after 2 s. So does a move from a region that is down, whose banks cannot pay anyway.
+
+**What remains.** A bank that is moved all the same waits for the filters of the gap and its newest entries, as does one whose new home skips entries between the poll and the move. No rule can let it pay sooner, unless another region vouches for its IDs.
 
 **Cost.** One more message per query, and a poll of the new home before a move.
 
-**Test.** `SkippedKeysTest.bankThatMovedBeforeTheGapPaysAfterAnotherMove`, and `RegionStatusTest` for the refusal's condition.
+**Test.** `SkippedKeysTest.bankThatMovedBeforeTheGapPaysAfterAnotherMove` and `refusesToGiveBanksAHomeThatLacksIds`, and `RegionStatusTest` for the refusal's condition.

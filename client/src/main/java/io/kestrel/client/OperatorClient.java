@@ -69,7 +69,8 @@ public final class OperatorClient extends PrincipalClient {
 
   /**
    * Returns a client that may retire a region although no other holds the whole history. What only
-   * that region holds is lost with its disks.
+   * that region holds is lost with its disks. It may also move banks to a region that is still
+   * backfilling, where they wait.
    */
   public OperatorClient withIncompleteHistoryAllowed(boolean isAllowed) {
     return new OperatorClient(core, getTimeout(), principal, isAllowed);

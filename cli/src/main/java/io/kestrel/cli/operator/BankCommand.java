@@ -121,6 +121,11 @@ public final class BankCommand {
       return new RegistryOperation.MoveBank(bankId, clusterId);
     }
 
+    @Override
+    boolean allowsIncompleteHistory() {
+      return allowsBackfill;
+    }
+
     /** A region that this machine cannot reach does not prevent the move. */
     private boolean isNewHomeIndexing() {
       try (RegionSessions sessions = new RegionSessions(options.readProfile(), options.timeout)) {

@@ -58,6 +58,7 @@ import io.kestrel.protocol.runtime.LatencyHistogram;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -90,6 +91,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
       Supplier<@Nullable List<String>> awaitedMembers,
       Predicate<String> clusterStoresHistory,
       Function<List<Integer>, BooleanSupplier> retirementPollFactory,
+      BiConsumer<Integer, Consumer<Boolean>> newHomePoll,
       RulesReport rulesReport) {}
 
   private final Scheduler scheduler;
@@ -170,6 +172,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
             new OperatorCommands(
                 backend.clusterStoresHistory(),
                 backend.retirementPollFactory(),
+                backend.newHomePoll(),
                 state,
                 ledger,
                 store,

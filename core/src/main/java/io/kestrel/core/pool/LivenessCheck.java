@@ -200,7 +200,8 @@ public final class LivenessCheck {
     return null;
   }
 
-  private boolean isLive(int clusterId) {
+  /** Returns whether a cluster of the topology has recently certified a batch. */
+  public boolean isLive(int clusterId) {
     long arrivalNanos = chains.getChain(clusterId).getLastLink().getArrivalNanos();
     return scheduler.getMonotonicNanos() - arrivalNanos <= CHAIN_TIMEOUT_NANOS;
   }

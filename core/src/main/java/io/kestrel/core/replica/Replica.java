@@ -344,6 +344,7 @@ public final class Replica {
         sync::confirmStoredHistory,
         sync::confirmClusterHistory,
         sync::startRetirementPoll,
+        sync::pollNewHome,
         RulesReport.create(signing, clusterId, identityKey, Rules.LATEST));
   }
 

@@ -25,6 +25,7 @@ import io.kestrel.core.sync.history.EntryBackfill;
 import io.kestrel.core.sync.history.EntryScrubber;
 import io.kestrel.core.sync.history.FilterBackfill;
 import io.kestrel.core.sync.history.HistoryHandover;
+import io.kestrel.core.sync.history.NewHomePoll;
 import io.kestrel.core.sync.history.ProofBackfill;
 import io.kestrel.core.sync.history.ProofScrubber;
 import io.kestrel.core.sync.history.RemainingClusters;
@@ -73,6 +74,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -205,6 +207,7 @@ public final class StateSync implements ExecutionListener {
             additionCollector,
             storedHistory,
             archiveSync,
+            indexer,
             directory,
             bytesPerSecond,
             environment);
@@ -371,6 +374,12 @@ public final class StateSync implements ExecutionListener {
   public BooleanSupplier startRetirementPoll(List<Integer> retiredIds) {
     return new RetirementPoll(retiredIds, identityKey, ledger, storedHistory, client, scheduler)
         ::confirmHistory;
+  }
+
+  /** See {@link NewHomePoll#pollVoters}. */
+  public void pollNewHome(int clusterId, Consumer<Boolean> onResult) {
+    NewHomePoll.pollVoters(
+        ledger.getConfiguration(clusterId), identityKey, indexer, client, onResult);
   }
 
   /** See {@link CatchUp#isInstallationPending}. */

@@ -1,6 +1,7 @@
 package io.kestrel.core.sync;
 
 import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Workers;
@@ -9,6 +10,7 @@ import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.archive.ArchiveSync;
 import io.kestrel.core.sync.history.DamagedSegmentSource;
+import io.kestrel.core.sync.history.NewHomePoll;
 import io.kestrel.core.sync.history.StoredHistory;
 import io.kestrel.core.sync.index.RunCertifier;
 import io.kestrel.core.sync.message.SnapshotManifest;
@@ -63,6 +65,7 @@ final class SyncServer {
   private final AdditionCollector additions;
   private final StoredHistory storedHistory;
   private final ArchiveSync archiveSync;
+  private final IndexCoverage coverage;
   private final PeerDirectory directory;
   private final ResponseQueue memberResponses;
 
@@ -83,6 +86,7 @@ final class SyncServer {
       AdditionCollector additions,
       StoredHistory storedHistory,
       ArchiveSync archiveSync,
+      IndexCoverage coverage,
       PeerDirectory directory,
       long bytesPerSecond,
       Environment environment) {
@@ -93,6 +97,7 @@ final class SyncServer {
     this.additions = additions;
     this.storedHistory = storedHistory;
     this.archiveSync = archiveSync;
+    this.coverage = coverage;
     this.archiveResponses =
         new ResponseQueue(
             environment, Workers.Pool.ARCHIVE_READS, bytesPerSecond, MAX_PENDING_COUNT / 2);
@@ -208,6 +213,10 @@ final class SyncServer {
       }
       case SyncRequest.GetReadBackSize getSize -> {
         SyncResponse response = archiveSync.reportReadBackSize(getSize);
+        yield () -> response;
+      }
+      case SyncRequest.GetIdCoverage _ -> {
+        SyncResponse response = NewHomePoll.createAnswer(coverage);
         yield () -> response;
       }
       case SyncRequest.ConfirmRetired(int clusterId) -> {

@@ -82,6 +82,7 @@ public final class CorruptSyncNetwork extends LyingNetwork {
       case SyncResponse.Entries entries -> corruptEntries(entries);
       case SyncResponse.Proofs(List<ConfigurationProof> proofs) ->
           new SyncResponse.Proofs(List.of(corruptProof(proofs.getFirst())));
+      case SyncResponse.IdCoverage(boolean isComplete) -> new SyncResponse.IdCoverage(!isComplete);
       case SyncResponse.Offer offer -> forgeOffer(offer.offer());
       case SyncResponse.Additions(List<Certified<AdditionStatement>> proofs) ->
           new SyncResponse.Additions(List.of(corruptAddition(proofs.getFirst())));

@@ -88,6 +88,8 @@ final class CombinedScenario implements Scenario {
     // An absent region leaves no majority for a change of regions.
     kinds.remove(FaultKind.REGION_CHANGE);
     FaultMix faults = new FaultMix(simulation, random, kinds, /* minCallsPerSecond= */ 2);
+    // Banks also move to regions that lack their IDs.
+    simulation.getOperator().allowIncompleteHistory();
     List<Integer> clusterIds = simulation.getGenesis().getTopology().clusterIds();
     if (simulation.getGenesis().findRecovery() != null) {
       // The logs still start at height 1, so the voter holds every batch of its own chain.

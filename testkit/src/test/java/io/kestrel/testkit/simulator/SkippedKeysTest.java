@@ -17,6 +17,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A region that skipped its own batches marks keys as if it had executed them. */
 class SkippedKeysTest extends MembershipScenario {
@@ -81,6 +83,7 @@ class SkippedKeysTest extends MembershipScenario {
     simulation.runUntilVotersAreCurrent(TIMEOUT);
     returnBySnapshot(cutInboundLinks());
 
+    simulation.getOperator().allowIncompleteHistory();
     simulation.await("a move", simulation.getOperator().moveBank(1, SAO_PAULO), TIMEOUT);
     simulation.runFor(Duration.ofSeconds(1));
 
@@ -90,6 +93,28 @@ class SkippedKeysTest extends MembershipScenario {
                 simulation.getBanks().submitNew(earlierBankId),
                 Duration.ofSeconds(5)))
         .isInstanceOf(Outcome.Saved.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesToGiveBanksAHomeThatLacksIds(boolean isRetirement) {
+    returnBySnapshot(cutInboundLinks());
+    int bankId = SimulatedBanks.getFirstBankId(SINGAPORE);
+
+    CompletableFuture<ResultCode> result =
+        isRetirement
+            ? simulation.getOperator().retireRegion(SINGAPORE, SAO_PAULO)
+            : simulation.getOperator().moveBank(bankId, SAO_PAULO);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(result).isNotDone();
+    assertThat(simulation.getLog().formatRecentLines()).contains("still fetching skipped entries");
+    assertThat(measureTimeToReceipt(SINGAPORE)).isLessThan(Duration.ofSeconds(1));
+
+    interceptor.clearRule();
+    assertThat(simulation.await("the command", result, TIMEOUT)).isEqualTo(ResultCode.OK);
+    assertThat(simulation.getBanks().awaitReceipts(List.of(SINGAPORE), TIMEOUT))
+        .isLessThan(Duration.ofSeconds(5));
   }
 
   private long openReservation(Duration lifetime) {

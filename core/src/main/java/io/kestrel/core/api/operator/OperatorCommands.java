@@ -39,7 +39,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -60,6 +62,7 @@ public final class OperatorCommands {
 
   private final Predicate<String> clusterStoresHistory;
   private final Function<List<Integer>, BooleanSupplier> retirementPollFactory;
+  private final NewHomeCheck newHomeCheck;
   private final ExecutedState state;
   private final Ledger ledger;
   private final EntryStore store;
@@ -69,6 +72,7 @@ public final class OperatorCommands {
   public OperatorCommands(
       Predicate<String> clusterStoresHistory,
       Function<List<Integer>, BooleanSupplier> retirementPollFactory,
+      BiConsumer<Integer, Consumer<Boolean>> newHomePoll,
       ExecutedState state,
       Ledger ledger,
       EntryStore store,
@@ -76,6 +80,7 @@ public final class OperatorCommands {
       ReadSteps steps) {
     this.clusterStoresHistory = clusterStoresHistory;
     this.retirementPollFactory = retirementPollFactory;
+    this.newHomeCheck = new NewHomeCheck(newHomePoll, ledger, pool.getLivenessCheck(), steps);
     this.state = state;
     this.ledger = ledger;
     this.store = store;
@@ -178,7 +183,7 @@ public final class OperatorCommands {
         });
   }
 
-  /** Runs {@code step} at once, unless the command retires a region. */
+  /** Runs {@code step} at once, unless the command retires a region or moves a bank. */
   private void awaitRetirementCheck(Call call, Command command, Hash hash, Runnable step) {
     Supplier<@Nullable String> livenessRefusal =
         pool.getLivenessCheck().startRetirementCheck(command);
@@ -199,7 +204,7 @@ public final class OperatorCommands {
               ? Failures.create(ErrorCode.COMMAND_REJECTED, reason)
               : Failures.create(ErrorCode.BEHIND, "no cut executes here; use another replica");
         },
-        step);
+        () -> newHomeCheck.awaitCheck(call, command, step));
   }
 
   /**

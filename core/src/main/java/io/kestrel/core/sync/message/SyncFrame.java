@@ -61,6 +61,8 @@ public record SyncFrame(long requestId, SyncMessage message) implements Encodabl
           case GET_READ_BACK_SIZE -> SyncRequest.GetReadBackSize.decode(reader);
           case READ_BACK_SIZE -> new SyncResponse.ReadBackSize(reader.readNonNegativeLong("size"));
           case GET_SECOND_FILTERS -> SyncRequest.GetSecondFilters.decode(reader);
+          case GET_ID_COVERAGE -> new SyncRequest.GetIdCoverage();
+          case ID_COVERAGE -> new SyncResponse.IdCoverage(reader.readBoolean());
           case STORED -> new SyncResponse.Stored();
           case UNAVAILABLE -> new SyncResponse.Unavailable();
         };

@@ -39,10 +39,12 @@ public sealed interface SyncMessage extends Encodable permits SyncRequest, SyncR
     RUN_SIGNATURE,
     READ_BACK_SIZE,
     GET_READ_BACK_SIZE,
-    GET_SECOND_FILTERS;
+    GET_SECOND_FILTERS,
+    GET_ID_COVERAGE,
+    ID_COVERAGE;
 
     public boolean isRequest() {
-      return compareTo(PROOFS) < 0 || compareTo(READ_BACK_SIZE) > 0;
+      return compareTo(PROOFS) < 0 || (compareTo(READ_BACK_SIZE) > 0 && this != ID_COVERAGE);
     }
   }
 

@@ -377,4 +377,15 @@ public sealed interface SyncRequest extends SyncMessage {
       writer.write(run).writeShort(firstPartition).writeBoolean(isHashOnly);
     }
   }
+
+  /** Asks a voter whether it could check the IDs of a bank that moves to its cluster now. */
+  record GetIdCoverage() implements SyncRequest {
+    @Override
+    public Type getType() {
+      return Type.GET_ID_COVERAGE;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {}
+  }
 }

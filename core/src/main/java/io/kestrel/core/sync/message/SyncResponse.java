@@ -284,6 +284,19 @@ public sealed interface SyncResponse extends SyncMessage {
     }
   }
 
+  /** Whether the peer knows the IDs of every bank. */
+  record IdCoverage(boolean isComplete) implements SyncResponse {
+    @Override
+    public Type getType() {
+      return Type.ID_COVERAGE;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeBoolean(isComplete);
+    }
+  }
+
   /** The peer lacks the data, does not know the requester, or is over its budget. */
   record Unavailable() implements SyncResponse {
     @Override

@@ -1,0 +1,97 @@
+package io.kestrel.core.api.operator;
+
+import io.kestrel.core.api.call.Call;
+import io.kestrel.core.api.call.CallException;
+import io.kestrel.core.api.call.Failures;
+import io.kestrel.core.api.read.ReadSteps;
+import io.kestrel.core.pool.LivenessCheck;
+import io.kestrel.ledger.Bank;
+import io.kestrel.ledger.Ledger;
+import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.command.Command;
+import io.kestrel.protocol.command.Operation;
+import io.kestrel.protocol.command.RegionOperation;
+import io.kestrel.protocol.command.RegistryOperation;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Refuses a command that would take paying banks to a cluster that cannot check their IDs yet. */
+final class NewHomeCheck {
+  /** Exceeds the duration of a poll. */
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final BiConsumer<Integer, Consumer<Boolean>> poll;
+  private final Ledger ledger;
+  private final LivenessCheck liveness;
+  private final ReadSteps steps;
+
+  /** {@code poll} reports once whether the cluster with the given ID lacks IDs. */
+  NewHomeCheck(
+      BiConsumer<Integer, Consumer<Boolean>> poll,
+      Ledger ledger,
+      LivenessCheck liveness,
+      ReadSteps steps) {
+    this.poll = poll;
+    this.ledger = ledger;
+    this.liveness = liveness;
+    this.steps = steps;
+  }
+
+  /** Runs {@code step} at once, unless {@code command} gives a bank another home. */
+  void awaitCheck(Call call, Command command, Runnable step) {
+    Set<Integer> homeIds =
+        call.getFrame().getSubmitCommand().getAllowIncompleteHistory()
+            ? Set.of()
+            : listNewHomeIds(command);
+    Map<Integer, Boolean> lacksIdsByHomeId = new TreeMap<>();
+    homeIds.forEach(
+        homeId -> poll.accept(homeId, lacksIds -> lacksIdsByHomeId.put(homeId, lacksIds)));
+    steps.pollCondition(
+        call,
+        () -> lacksIdsByHomeId.size() == homeIds.size(),
+        TIMEOUT_NANOS,
+        () ->
+            Failures.create(
+                ErrorCode.BEHIND, "the poll of the new home did not end; use another replica"),
+        () -> {
+          lacksIdsByHomeId.forEach(this::requireIds);
+          step.run();
+        });
+  }
+
+  private void requireIds(int homeId, boolean lacksIds) {
+    if (lacksIds) {
+      throw new CallException(
+          ErrorCode.COMMAND_REJECTED,
+          "region %s is still fetching skipped entries, so a new bank could not pay there; wait with 'kestrel status --wait', or choose another region"
+              .formatted(ledger.getClusters().get(homeId).getName()));
+    }
+  }
+
+  /** The banks of a cluster that is down cannot pay now either, so their move need not wait. */
+  private Set<Integer> listNewHomeIds(Command command) {
+    Set<Integer> homeIds = new TreeSet<>();
+    for (Operation operation : command.operations()) {
+      if (operation instanceof RegionOperation.RetireRegion(int clusterId, int successorId)
+          && isLive(clusterId)) {
+        homeIds.add(successorId);
+      } else if (operation instanceof RegistryOperation.MoveBank(int bankId, int homeId)) {
+        Bank bank = ledger.findBank(bankId);
+        if (bank != null && bank.homeClusterId() != homeId && isLive(bank.homeClusterId())) {
+          homeIds.add(homeId);
+        }
+      }
+    }
+    homeIds.retainAll(ledger.getTopology().clusterIds());
+    return homeIds;
+  }
+
+  private boolean isLive(int clusterId) {
+    return ledger.getTopology().clusterIds().contains(clusterId) && liveness.isLive(clusterId);
+  }
+}
