@@ -40,6 +40,10 @@ After a replica's start, an outage or a snapshot, requests with deadlines wait f
 - "Certain to fail" used the chain's lead, which can grow before the batch executes. It now uses only the bound of execution that never falls.
 - A restarted voter has no bound until a new batch is imported. After a change of leader, requests with deadlines therefore wait for that, and such a voter costs at most one view.
 
+The leader first judged a request by the current time, since a voter may not see it before the proposal. An independent, model-run test on real processes then had 1,776 of 1,799 timely commits refused, with no fault.
+They shared requests, in which one deadline after another was imminent. A leader now sends a deferred request to every voter, and both judge it by that time, so only the deadlines around that instant must pass.
+Voters remember that time outside the pool, or a bank could fill its quota and make them abstain.
+
 `RequestDeadlines` decodes a request once, and a deferred request no longer counts as overdue.
 
 **Cost of the rule.** The last 100 ms before a deadline. About a round trip for requests with deadlines after each change of leader. A second signature for a bank that mixes payments and reservations.

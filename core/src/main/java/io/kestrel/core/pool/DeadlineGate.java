@@ -5,10 +5,16 @@ import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.MajorityClock;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.MarkedRequest;
+import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.runtime.Scheduler;
+import io.kestrel.protocol.transfer.Request;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
@@ -37,6 +43,9 @@ final class DeadlineGate {
     }
   }
 
+  /** About 3 MB, and eight times one bank's quota of requests. */
+  private static final int MAX_ANNOUNCEMENT_COUNT = 16_384;
+
   private final ChainStore chains;
   private final CutExecutor executor;
   private final Ledger ledger;
@@ -49,6 +58,11 @@ final class DeadlineGate {
    * the next batch, which has this height.
    */
   private long minImportedHeight;
+
+  private long leaderChangeNanos = Long.MIN_VALUE;
+
+  /** When a leader first sent each recent request with deadlines. */
+  private final SequencedMap<ByteBuffer, Long> announcementNanosBySignature = new LinkedHashMap<>();
 
   DeadlineGate(
       ChainStore chains,
@@ -65,9 +79,31 @@ final class DeadlineGate {
   }
 
   void onLeaderChanged() {
+    leaderChangeNanos = scheduler.getMonotonicNanos();
     if (ledger.getRules().hasDeadlineVotes()) {
       minImportedHeight = chains.getHeight(chains.getOwnClusterId()) + 1;
     }
+  }
+
+  /** Notes that the leader has sent {@code request}, whether or not the pool has room for it. */
+  void recordAnnouncement(Request request) {
+    if (RequestDeadlines.hasDeadlines(request)) {
+      announcementNanosBySignature.putIfAbsent(
+          copySignature(request), scheduler.getMonotonicNanos());
+      if (announcementNanosBySignature.size() > MAX_ANNOUNCEMENT_COUNT) {
+        announcementNanosBySignature.pollFirstEntry();
+      }
+    }
+  }
+
+  private long getAnnouncementNanos(Request request, long defaultNanos) {
+    return announcementNanosBySignature.getOrDefault(copySignature(request), defaultNanos);
+  }
+
+  private static ByteBuffer copySignature(Request request) {
+    int offset = request.getSignatureOffset();
+    return ByteBuffer.wrap(
+        Arrays.copyOfRange(request.getBuffer(), offset, offset + Signature.SIZE));
   }
 
   /**
@@ -77,13 +113,38 @@ final class DeadlineGate {
   ToLongFunction<PendingRequest> createReleaseCheck(boolean following) {
     Check check = new Check(following ? Role.MONITOR : Role.LEADER);
     return pending -> {
-      if (!check.isReleased(pending.getDeadlines(), check.nowNanos)) {
+      if (pending.getDeadlines().isEmpty()
+          || (following ? isProposalDue(check, pending) : tryRelease(check, pending))) {
+        pending.deadlineReleaseNanos = Math.min(pending.deadlineReleaseNanos, check.nowNanos);
+      } else {
         pending.deadlineReleaseNanos = Long.MAX_VALUE;
-      } else if (pending.isDeferredForDeadline()) {
-        pending.deadlineReleaseNanos = check.nowNanos;
       }
       return pending.deadlineReleaseNanos;
     };
+  }
+
+  private boolean isProposalDue(Check check, PendingRequest pending) {
+    long startNanos = Math.max(pending.arrivalNanos, leaderChangeNanos);
+    return check.isReleased(
+        pending.getDeadlines(),
+        Math.max(startNanos, getAnnouncementNanos(pending.request, startNanos)));
+  }
+
+  /**
+   * Sends every voter a request that it defers, which fixes the time by which they judge it. By the
+   * current time, one of its deadlines after another could be imminent.
+   */
+  private boolean tryRelease(Check check, PendingRequest pending) {
+    boolean isAnnounced = pending.announcementNanos > leaderChangeNanos;
+    if (check.isReleased(
+        pending.getDeadlines(), isAnnounced ? pending.announcementNanos : check.nowNanos)) {
+      return true;
+    }
+    if (!isAnnounced && check.isBounded()) {
+      pending.announcementNanos = check.nowNanos;
+      router.broadcastRequests(List.of(pending));
+    }
+    return false;
   }
 
   /** Returns a check that gives true once this replica may vote for {@code requests}. */
@@ -94,10 +155,12 @@ final class DeadlineGate {
     for (MarkedRequest marked : requests) {
       if (RequestDeadlines.hasDeadlines(marked.request())) {
         PendingRequest pending = table.find(marked.request());
+        long arrivalNanos = getAnnouncementNanos(marked.request(), proposalNanos);
         waiting.add(
             pending == null
-                ? new Proposed(new RequestDeadlines(marked.request()), proposalNanos)
-                : new Proposed(pending.getDeadlines(), pending.arrivalNanos));
+                ? new Proposed(new RequestDeadlines(marked.request()), arrivalNanos)
+                : new Proposed(
+                    pending.getDeadlines(), Math.min(arrivalNanos, pending.arrivalNanos)));
       }
     }
     return () -> {
@@ -118,9 +181,6 @@ final class DeadlineGate {
     }
 
     boolean isReleased(RequestDeadlines deadlines, long arrivalNanos) {
-      if (deadlines.isEmpty()) {
-        return true;
-      }
       // The next batch executes at this time or later, so each earlier deadline fails.
       long passedMillis =
           Ledger.estimateTimeMillis(chains.getChainTimeMillis(), executor.getNetworkTimeMillis());
@@ -128,12 +188,16 @@ final class DeadlineGate {
       if (deadlineMillis == RequestDeadlines.NO_DEADLINE) {
         return true;
       }
+      return isBounded()
+          && maxTimeMillis.getAsLong() - TimeUnit.NANOSECONDS.toMillis(nowNanos - arrivalNanos)
+              <= deadlineMillis;
+    }
+
+    boolean isBounded() {
       if (maxTimeMillis.isEmpty()) {
         maxTimeMillis = OptionalLong.of(computeMaxTimeMillis());
       }
-      return maxTimeMillis.getAsLong() != MajorityClock.UNBOUNDED
-          && maxTimeMillis.getAsLong() - TimeUnit.NANOSECONDS.toMillis(nowNanos - arrivalNanos)
-              <= deadlineMillis;
+      return maxTimeMillis.getAsLong() != MajorityClock.UNBOUNDED;
     }
 
     private long computeMaxTimeMillis() {

@@ -77,6 +77,9 @@ public final class PendingRequest extends RequestCheck {
   /** Set by {@link DeadlineGate}; {@link Long#MAX_VALUE} while that defers the request. */
   long deadlineReleaseNanos;
 
+  /** When {@link DeadlineGate} last sent it to every voter, as the leader. */
+  long announcementNanos = Long.MIN_VALUE;
+
   /** Set by {@link ReadBudget}; negative until then. */
   int oldKeyCount = -1;
 

@@ -166,6 +166,9 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   /** Takes requests from a replica of this cluster. */
   public void onMessage(PublicKey sender, byte[] message) {
     RequestBundle bundle = ByteReader.decode(message, RequestBundle::decode);
+    if (sender.equals(router.findLeader())) {
+      bundle.requests().forEach(deadlineGate::recordAnnouncement);
+    }
     boolean prefetching = bundle.spread() && router.isFollowing();
     if (prefetching && !router.isCheckingAhead()) {
       return;

@@ -139,6 +139,10 @@ public final class RequestRouter {
         requests.add(pending);
       }
     }
+    broadcastRequests(requests);
+  }
+
+  void broadcastRequests(List<PendingRequest> requests) {
     sendBundles(requests, /* checked= */ true, /* spread= */ false, directory.getVoters(clusterId));
   }
 

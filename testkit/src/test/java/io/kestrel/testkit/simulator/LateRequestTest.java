@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -146,9 +147,7 @@ class LateRequestTest {
   @ValueSource(ints = {1, 3})
   void lateCommitFailsUnderALeaderThatBackdatesItsBatches(int regionCount)
       throws ReflectiveOperationException {
-    int[] voterCounts = IntStream.generate(() -> 4).limit(regionCount).toArray();
-    simulation = new Simulation(SimulationSettings.create(1, voterCounts));
-    payerId = regionCount == 1 ? getHomeBankId() + 1 : payerId;
+    createRegions(regionCount);
     startNetwork(0);
     Instant deadline = getTimeIn(3_000);
     TransferReceipt reservation = createReservation(deadline);
@@ -181,6 +180,42 @@ class LateRequestTest {
     }
     simulation.runFor(Duration.ofSeconds(3));
 
+    assertThat(simulation.getLog().getCount("leader_suspected")).isEqualTo(suspicionCount);
+  }
+
+  /** The commits share a request, and one of their deadlines is imminent for 10 s. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "3, 0", "3, 1"})
+  void imminentDeadlinesDoNotFailTheTimelyCommitsOfTheirRequest(int regionCount, int homeId) {
+    this.homeId = homeId;
+    createRegions(regionCount);
+    startNetwork(0);
+    Instant firstDeadline = getTimeIn(5_000);
+    BankClient payer = simulation.getBanks().getClient(payerId);
+    List<CompletableFuture<Outcome>> openings = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      openings.add(
+          payer.createReservation(
+              createPayment(payerId, getHomeBankId()), firstDeadline.plusMillis(50L * index)));
+    }
+    List<TransferReceipt> reservations = openings.stream().map(this::awaitReceipt).toList();
+    simulation.runFor(Duration.between(getTimeIn(0), firstDeadline));
+    long suspicionCount = simulation.getLog().getCount("leader_suspected");
+
+    // Each of the SDK's requests gets deadlines from the whole period.
+    Map<Integer, CompletableFuture<Outcome>> commitsByIndex = new TreeMap<>();
+    for (int count = 0; count < 200; count++) {
+      int index = count * 37 % 200;
+      commitsByIndex.put(
+          index, getHomeBank().commitReservation(createId(), reservations.get(index), 1));
+    }
+
+    for (int index = 40; index < 200; index++) {
+      assertThat(await(commitsByIndex.get(index)))
+          .isInstanceOfSatisfying(
+              Outcome.Saved.class,
+              saved -> assertThat(saved.receipt().getResult()).isEqualTo(ResultCode.OK));
+    }
     assertThat(simulation.getLog().getCount("leader_suspected")).isEqualTo(suspicionCount);
   }
 
@@ -346,6 +381,12 @@ class LateRequestTest {
                 && saved.receipt().getResult() == ResultCode.OK)
         .as("the late commit is paid")
         .isFalse();
+  }
+
+  private void createRegions(int regionCount) {
+    int[] voterCounts = IntStream.generate(() -> 4).limit(regionCount).toArray();
+    simulation = new Simulation(SimulationSettings.create(1, voterCounts));
+    payerId = regionCount == 1 ? getHomeBankId() + 1 : payerId;
   }
 
   private void startNetwork(long homeClockOffsetMillis) {
