@@ -10,7 +10,9 @@
 The manual has banks repeat such resends with all their IDs first.
 
 **Second fix.** The new network cannot know a void ID, but the client that added it can. In Java and TypeScript, it now logs each added ID beside its state file before it reports the resend's outcome.
-After a recovery it submits or cancels such an ID only together with the payment's first one, which restores the link. The log also says whether the ID was a UETR, since a `TxId` that is sent as one would exclude the true UETR. That is right whether the link, the payment, both or neither were kept.
+If a recovery has kept the payment, the client records the link again before it submits or cancels that ID. The log also says whether the ID was a UETR, since a `TxId` that is sent as one would exclude the true UETR.
+
+The first version sent the payment's first ID in place of the transfer's alternate ID, even if the payment was void. An independent, model-run test of that fix showed that the replaced key stayed unrecorded, and paid again. The caller's transfer is now never changed.
 
 A second hold in the ledger, which each bank ends by itself, was considered. The bank would have to repeat its resends during that hold, and only the duplicate check of a batch tells a resend from a new payment.
 
@@ -18,4 +20,4 @@ A second hold in the ledger, which each bank ends by itself, was considered. The
 
 **Cost.** One shared sync for a resend that adds an ID, and one read for its export. A receipt that was exported late is also reported, and its repetition is harmless.
 
-**Test.** `RecoveredBankTest.doesNotReportAResendWhoseAddedIdIsVoidAsKept` and `retryByAVoidAddedIdAlonePaysNothing`. `retryByAVoidAddedIdFromAnotherMachinePaysNothing` is an expected failure for what remains.
+**Test.** `RecoveredBankTest.doesNotReportAResendWhoseAddedIdIsVoidAsKept`, `retryByAVoidAddedIdAlonePaysNothing` and `retryByAVoidAddedNameRecordsBothItsKeys`, and `payment-identity.test.ts`. `retryByAVoidAddedIdFromAnotherMachinePaysNothing` is an expected failure for what remains.

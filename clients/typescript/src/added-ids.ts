@@ -6,12 +6,12 @@ import { useFile } from "./id-log.js";
 import type { Outcome } from "./submission.js";
 import { listKeys, type Item } from "./transfer.js";
 
-/** A recovery count, a bank ID, an added ID, the first entry's ID, and whether a UETR was added. */
-const LINE = /^(\d+) (\d+) ([0-9a-f]{32}) ([0-9a-f]{32}) (true|false)$/gm;
+/** A recovery count, a bank ID, an added ID, whether it is a UETR, and the first entry's ID and position. */
+const LINE = /^(\d+) (\d+) ([0-9a-f]{32}) (true|false) ([0-9a-f]{32}) (\d+);$/gm;
 
 /**
  * Logs the IDs that resends add to earlier payments. A recovery can keep such a payment and void the
- * resend's entry, so afterwards that ID is sent only beside the payment's first one.
+ * resend's entry, so afterwards the link is recorded again before that ID is sent.
  */
 export class AddedIds {
   private readonly earlierLinks = new Map<string, { firstId: string; isUetr: boolean }>();
@@ -20,26 +20,36 @@ export class AddedIds {
   constructor(
     private readonly path: string,
     private readonly bankId: number,
-    private readonly recoveryCount: number,
+    private readonly firstVoidPositions: bigint[],
   ) {
-    const text = recoveryCount > 0 && existsSync(path) ? readFileSync(path, "latin1") : "";
-    for (const [, count, bank, addedId, firstId, isUetr] of text.matchAll(LINE)) {
-      if (Number(count) < recoveryCount && Number(bank) === bankId) {
+    const hasLinks = firstVoidPositions.length > 0 && existsSync(path);
+    const text = hasLinks ? readFileSync(path, "latin1") : "";
+    for (const [, count, bank, addedId, isUetr, firstId, position] of text.matchAll(LINE)) {
+      const laterVoids = firstVoidPositions.slice(Number(count));
+      const isKept = laterVoids.every((firstVoid) => BigInt(position!) < firstVoid);
+      if (laterVoids.length > 0 && isKept && Number(bank) === bankId) {
         this.earlierLinks.set(addedId!, { firstId: firstId!, isUetr: isUetr === "true" });
       }
     }
   }
 
-  restoreLink(item: Item): Item {
+  /** Returns a resend for each added ID. Its alternate ID is recorded, so it moves no money. */
+  listLinks(item: Item): Item[] {
     const keys = listKeys(item);
-    for (const key of keys) {
-      const link = this.earlierLinks.get(key);
-      if (link && !keys.includes(link.firstId)) {
-        const hasDerivedId = key === item.id ? !link.isUetr : item.hasDerivedId;
-        return { ...item, alternateId: link.firstId, hasDerivedId };
-      }
-    }
-    return item;
+    return keys.flatMap((id) => {
+      const link = this.earlierLinks.get(id);
+      return link && !keys.includes(link.firstId)
+        ? [
+            {
+              ...item,
+              id,
+              alternateId: link.firstId,
+              hasDerivedId: !link.isUetr,
+              reusedTxIdKey: undefined,
+            },
+          ]
+        : [];
+    });
   }
 
   /** Returns once the IDs that `items` have added, by their `outcomes`, are durable. */
@@ -52,7 +62,10 @@ export class AddedIds {
       const first = decodeTransferEntry(outcome.range.entries[0]!).item;
       return listKeys(item)
         .filter((key) => !listKeys(first).includes(key))
-        .map((key) => [key, first.id, key === item.id && !item.hasDerivedId].join(" "));
+        .map(
+          (key) =>
+            `${key} ${key === item.id && !item.hasDerivedId} ${first.id} ${outcome.position};`,
+        );
     });
     if (lines.length > 0) {
       await this.writes.addItems(lines);
@@ -61,7 +74,9 @@ export class AddedIds {
 
   private async appendLines(lines: string[]): Promise<void> {
     // The first newline ends the partial line of an interrupted append.
-    const text = lines.map((line) => `\n${this.recoveryCount} ${this.bankId} ${line}`).join("");
+    const text = lines
+      .map((line) => `\n${this.firstVoidPositions.length} ${this.bankId} ${line}`)
+      .join("");
     await useFile(this.path, "a", async (file) => {
       await file.appendFile(`${text}\n`);
       await file.datasync();

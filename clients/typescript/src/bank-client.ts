@@ -13,7 +13,7 @@ import { awaitWithTimeout } from "./timing.js";
 import {
   createItem,
   Kind,
-  listKeys,
+  MAX_TRANSFER_COUNT,
   NO_CONTENT,
   type BankKey,
   type Item,
@@ -93,7 +93,7 @@ export class BankClient {
     this.addedIds = new AddedIds(
       `${this.sentIds.getPath()}.added-ids`,
       bankId,
-      recovery?.firstVoidPositions.length ?? 0,
+      recovery?.firstVoidPositions ?? [],
     );
     this.openSubmissions = new OpenSubmissions(clusterId, this.sentIds, (submission, ids) =>
       this.sender.addSubmission(submission, ids),
@@ -152,12 +152,33 @@ export class BankClient {
     timeoutMillis: number,
     isResubmission: boolean,
   ): Promise<Outcome[]> {
+    const keyedItems = this.keyPolicy === "uetr_only" ? items.map(omitTxId) : items;
+    const links = keyedItems.flatMap((item) => this.addedIds.listLinks(item));
+    if (links.length === 0) {
+      return this.runSubmission(keyedItems, timeoutMillis, isResubmission);
+    }
     const deadlineMillis = performance.now() + timeoutMillis;
-    const linkedItems = (this.keyPolicy === "uetr_only" ? items.map(omitTxId) : items).map((item) =>
-      this.addedIds.restoreLink(item),
-    );
+    const getRemainingMillis = () => Math.max(0, deadlineMillis - performance.now());
+    for (let start = 0; start < links.length; start += MAX_TRANSFER_COUNT) {
+      const page = links.slice(start, start + MAX_TRANSFER_COUNT);
+      for (const outcome of await this.runSubmission(page, getRemainingMillis(), true)) {
+        if ("detail" in outcome) {
+          const detail = `an ID was not linked to its payment from before the recovery: ${outcome.detail}`;
+          return items.map(() => ({ status: "unknown", detail }));
+        }
+      }
+    }
+    return this.runSubmission(keyedItems, getRemainingMillis(), isResubmission);
+  }
+
+  private async runSubmission(
+    items: Item[],
+    timeoutMillis: number,
+    isResubmission: boolean,
+  ): Promise<Outcome[]> {
+    const deadlineMillis = performance.now() + timeoutMillis;
     const submission = new Submission(
-      linkedItems,
+      items,
       deadlineMillis,
       this.sentIds.getLogOffset(),
       () => this.cluster.mayHaveHistory(),
@@ -167,7 +188,7 @@ export class BankClient {
       async (results) => {
         // A payment is saved whether or not its link can be logged.
         const recording = this.addedIds
-          .recordLinks(linkedItems, results)
+          .recordLinks(items, results)
           .catch((error: unknown) =>
             process.emitWarning(`an added ID was not logged: ${String(error)}`),
           );

@@ -57,7 +57,7 @@ export class ScriptedRegion extends EventEmitter {
 
   /** Opens a client whose genesis has one recovery. */
   openRecoveredClient(): BankClient {
-    const firstVoidPositions = [1n];
+    const firstVoidPositions = [BigInt(this.ledger.size)];
     this.recovery = { firstVoidPositions, firstNetworkId: this.signing.networkId };
     return this.openClient({ firstVoidPositions });
   }

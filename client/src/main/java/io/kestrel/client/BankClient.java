@@ -164,6 +164,7 @@ public final class BankClient extends AccountReader {
   public CompletableFuture<Outcome> submitWhile(Transfer transfer, BooleanSupplier sendCondition) {
     requireSubmittable(requireNonNull(transfer, "transfer"));
     requireNonNull(sendCondition, "sendCondition");
+    long deadlineNanos = computeDeadlineNanos();
     return core.getAddedIdLinker()
         .submitLinked(
             getBankId(),
@@ -176,7 +177,7 @@ public final class BankClient extends AccountReader {
                         linked,
                         policy,
                         resendCheck,
-                        computeDeadlineNanos(),
+                        deadlineNanos,
                         sendCondition,
                         openCall));
   }
@@ -212,6 +213,7 @@ public final class BankClient extends AccountReader {
    */
   public CompletableFuture<Outcome> cancelTransfer(Transfer transfer) {
     requireUnreservedKeys(transfer);
+    long deadlineNanos = computeDeadlineNanos();
     return core.getAddedIdLinker()
         .submitLinked(
             getBankId(),
@@ -219,7 +221,7 @@ public final class BankClient extends AccountReader {
             keyPolicy,
             (linked, policy) ->
                 core.getSubmitter()
-                    .cancel(bank, linked, policy, resendCheck, computeDeadlineNanos(), openCall));
+                    .cancel(bank, linked, policy, resendCheck, deadlineNanos, openCall));
   }
 
   /** Reads the bank's migration and key policy. */
@@ -320,6 +322,7 @@ public final class BankClient extends AccountReader {
 
   private CompletableFuture<Outcome> submitTransfer(Transfer transfer, boolean isResubmission) {
     requireSubmittable(requireNonNull(transfer, "transfer"));
+    long deadlineNanos = computeDeadlineNanos();
     return core.getAddedIdLinker()
         .submitLinked(
             getBankId(),
@@ -332,7 +335,7 @@ public final class BankClient extends AccountReader {
                         linked,
                         policy,
                         resendCheck,
-                        computeDeadlineNanos(),
+                        deadlineNanos,
                         isResubmission,
                         openCall));
   }

@@ -2,6 +2,8 @@ package io.kestrel.cli.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.SoftHsmToken;
 import io.kestrel.cli.training.EmbeddedNetwork;
@@ -55,6 +57,7 @@ class RecoveredBankTest {
       assertSuccess(submitPayment(old, "--tx-id=T1", "--receipt-file=" + getFile("first")));
       assertSuccess(submitPayment(old, "--tx-id=T2"));
       assertSuccess(submitPayment(old, "--id=" + new UUID(1, 3)));
+      assertSuccess(submitPayment(old, "--tx-id=KEPT", "--id=" + new UUID(1, 4)));
       long size = settleGroup(old, "kept");
       assertThat(
               Polling.waitUntil(
@@ -78,6 +81,9 @@ class RecoveredBankTest {
               old, "--tx-id=T1", "--id=" + new UUID(1, 1), "--receipt-file=" + getFile("resend")));
       assertSuccess(submitPayment(old, "--tx-id=T2", "--id=" + new UUID(1, 2)));
       assertSuccess(submitPayment(old, "--tx-id=T3", "--id=" + new UUID(1, 3)));
+      assertSuccess(submitPayment(old, "--id=KEPT"));
+      assertSuccess(submitPayment(old, "--tx-id=VOID", "--id=" + new UUID(1, 5)));
+      assertSuccess(submitPayment(old, "--id=VOID"));
       settleGroup(old, "lost");
       assertSuccess(runAs(old, "other", "bank", "migrate", "--uetr-only"));
       assertSuccess(runAs(old, "sdk", "bank", "migrate", "--uetr-only"));
@@ -135,6 +141,18 @@ class RecoveredBankTest {
 
     assertSuccess(submitPayment(next, "--tx-id=T3"));
     assertSuccess(submitPayment(next, "--tx-id=T3", "--id=" + new UUID(1, 3)));
+
+    assertThat(readPayeeBalance()).isEqualTo(balanceBefore);
+  }
+
+  /** A name has two keys, of which the resend has added one. */
+  @ParameterizedTest
+  @ValueSource(strings = {"KEPT", "VOID"})
+  void retryByAVoidAddedNameRecordsBothItsKeys(String name) {
+    assertSuccess(submitPayment(next, "--id=" + name));
+    String balanceBefore = readPayeeBalance();
+
+    assertSuccess(submitPayment(next, "--tx-id=" + name));
 
     assertThat(readPayeeBalance()).isEqualTo(balanceBefore);
   }

@@ -113,7 +113,7 @@ public final class ConnectionCore {
     addedIdLinker =
         new AddedIdLinker(
             stateStore instanceof StateFile file
-                ? file.openAddedIds(genesis.getRecoveryCount())
+                ? file.openAddedIds(genesis)
                 : null,
             runtime.workerExecutor());
     connectionExecutor = runtime.connectionExecutor();

@@ -3,6 +3,7 @@ package io.kestrel.client.state;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.file.DurableDirectories;
 import io.kestrel.protocol.file.PrivateFiles;
 import io.kestrel.protocol.transfer.TransferKey;
@@ -31,26 +32,29 @@ public final class AddedIdLog {
    *
    * @param firstId the ID of its first entry
    * @param isUetr whether the added ID is its UETR, of which it can have only one
+   * @param firstPosition the position of its first entry
    */
-  public record Link(UUID firstId, boolean isUetr) {}
+  public record Link(UUID firstId, boolean isUetr, long firstPosition) {}
 
   private static final String UUID_PATTERN = "([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})";
   private static final Pattern LINE =
       Pattern.compile(
-          "([0-9]{1,2}) ([0-9]{1,10}) " + UUID_PATTERN + " " + UUID_PATTERN + " (true|false)");
+          "([0-9]{1,2}) ([0-9]{1,10}) " + UUID_PATTERN + " " + UUID_PATTERN + " (true|false) ([0-9]{1,18})");
 
   private static final int MAX_APPEND_BYTES = 8000;
 
   private final Path file;
+  private final Genesis genesis;
   private final int recoveryCount;
   private final Queue<String> pendingLines = new ConcurrentLinkedQueue<>();
 
-  AddedIdLog(Path file, int recoveryCount) {
+  AddedIdLog(Path file, Genesis genesis) {
     this.file = file;
-    this.recoveryCount = recoveryCount;
+    this.genesis = genesis;
+    this.recoveryCount = genesis.getRecoveryCount();
   }
 
-  /** Returns the link of each key that was added before the last recovery. */
+  /** Returns the link of each key that was added, before the last recovery, to a payment that is kept. */
   public Map<TransferKey, Link> readEarlierLinks() throws IOException {
     Map<TransferKey, Link> linksByKey = new HashMap<>();
     if (recoveryCount > 0 && Files.exists(file)) {
@@ -58,11 +62,11 @@ public final class AddedIdLog {
         for (String line = reader.readLine(); line != null; line = reader.readLine()) {
           Matcher fields = LINE.matcher(line);
           // An interrupted append leaves a partial line, whose outcome was not reported.
-          if (fields.matches() && Integer.parseInt(fields.group(1)) < recoveryCount) {
+          if (fields.matches() && Integer.parseInt(fields.group(1)) < recoveryCount && Long.parseLong(fields.group(6)) < genesis.getFirstVoidPosition(Integer.parseInt(fields.group(1)))) {
             linksByKey.put(
                 TransferKey.create(
                     Integer.parseInt(fields.group(2)), UUID.fromString(fields.group(3))),
-                new Link(UUID.fromString(fields.group(4)), Boolean.parseBoolean(fields.group(5))));
+                new Link(UUID.fromString(fields.group(4)), Boolean.parseBoolean(fields.group(5)), Long.parseLong(fields.group(6))));
           }
         }
       }
@@ -73,7 +77,7 @@ public final class AddedIdLog {
   /** Queues a line for {@link #flushLinks}. */
   public void addLink(int bankId, UUID addedId, Link link) {
     pendingLines.add(
-        recoveryCount + " " + bankId + " " + addedId + " " + link.firstId() + " " + link.isUetr());
+        recoveryCount + " " + bankId + " " + addedId + " " + link.firstId() + " " + link.isUetr() + " " + link.firstPosition());
   }
 
   /** Returns once the queued lines are durable. Concurrent calls share a sync. */

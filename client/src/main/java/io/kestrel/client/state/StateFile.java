@@ -2,6 +2,7 @@ package io.kestrel.client.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.codec.BigEndian;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
@@ -58,8 +59,8 @@ public final class StateFile implements ClientStateStore {
     return sentIds;
   }
 
-  public AddedIdLog openAddedIds(int recoveryCount) {
-    return new AddedIdLog(getSibling(".added-ids"), recoveryCount);
+  public AddedIdLog openAddedIds(Genesis genesis) {
+    return new AddedIdLog(getSibling(".added-ids"), genesis);
   }
 
   @Override

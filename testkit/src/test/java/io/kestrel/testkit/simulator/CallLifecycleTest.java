@@ -97,6 +97,7 @@ class CallLifecycleTest {
     GET_SETTLED_TRANSFER,
     GET_STATEMENT,
     MIGRATE_BANK,
+    SET_DEFAULT_KEY_POLICY,
     READ_ACROSS_GAPS,
     READ_AVAILABLE,
     READ_NEXT,
@@ -237,6 +238,7 @@ class CallLifecycleTest {
       case GET_SETTLED_TRANSFER -> bank.getSettledTransfer(originalPosition, 0);
       case GET_STATEMENT -> bank.getStatement(ACCOUNT, Long.MAX_VALUE, 1);
       case MIGRATE_BANK -> bank.migrateBank(KeyPolicy.UETR_AND_TX_ID);
+      case SET_DEFAULT_KEY_POLICY -> bank.setDefaultKeyPolicy(KeyPolicy.UETR_AND_TX_ID);
       case READ_ACROSS_GAPS -> readFeed(bank, Feed::readAcrossGaps);
       case READ_AVAILABLE -> readFeed(bank, Feed::readAvailable);
       case READ_NEXT -> readFeed(bank, Feed::readNext);

@@ -1,5 +1,7 @@
 package io.kestrel.client.internal.submission;
 
+import java.util.function.Supplier;
+import java.util.ArrayList;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.internal.callback.Callbacks;
 import io.kestrel.client.state.AddedIdLog;
@@ -19,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an ID that a resend has added linked to its payment across recoveries. It logs the link
- * before the resend's outcome, and after a recovery submits that ID only beside the payment's first
- * one. Thread-safe.
+ * before the resend's outcome, and after a recovery records it again before it submits that ID. Thread-safe.
  */
 public final class AddedIdLinker {
   private final @Nullable AddedIdLog log;
@@ -37,7 +38,7 @@ public final class AddedIdLinker {
     }
   }
 
-  /** Passes {@code submit} the transfer, with any lost link restored, and its key policy. */
+  /** Passes {@code submit} each lost link of the transfer, and then the transfer itself. */
   public CompletableFuture<Outcome> submitLinked(
       int bankId,
       Transfer transfer,
@@ -50,45 +51,60 @@ public final class AddedIdLinker {
         keyPolicy == KeyPolicy.UETR_ONLY && transfer.hasUetr()
             ? List.of(transfer.id())
             : listIds(transfer);
-    Transfer linked = restoreLink(bankId, transfer, ids);
     CompletableFuture<Outcome> result =
-        linked == null
-            ? submit.apply(transfer, keyPolicy)
-            : submit.apply(linked, KeyPolicy.UETR_AND_TX_ID);
+        submitAfterLinks(listLinks(bankId, transfer, ids), submit, () -> submit.apply(transfer, keyPolicy));
     return ids.size() == 1
         ? result
         : result.thenCompose(outcome -> recordLinks(log, bankId, transfer, outcome));
   }
 
-  /** Returns null unless {@code ids} have an added ID without the first one of its payment. */
-  private @Nullable Transfer restoreLink(int bankId, Transfer transfer, List<UUID> ids) {
+  private static CompletableFuture<Outcome> submitAfterLinks(
+      List<Transfer> links,
+      BiFunction<Transfer, KeyPolicy, CompletableFuture<Outcome>> submit,
+      Supplier<CompletableFuture<Outcome>> submitTransfer) {
+    if (links.isEmpty()) {
+      return submitTransfer.get();
+    }
+    return submit
+        .apply(links.get(0), KeyPolicy.UETR_AND_TX_ID)
+        .thenCompose(
+            outcome ->
+                outcome instanceof Outcome.Saved || outcome instanceof Outcome.Conflict
+                    ? submitAfterLinks(links.subList(1, links.size()), submit, submitTransfer)
+                    : CompletableFuture.completedFuture(
+                        new Outcome.Unknown(
+                            "the ID belongs to a payment from before the recovery, and was not linked to it again: "
+                                + outcome)));
+  }
+
+  /** Returns a resend for each added ID. Its alternate ID is recorded, so it moves no money. */
+  private List<Transfer> listLinks(int bankId, Transfer transfer, List<UUID> ids) {
+    List<Transfer> links = new ArrayList<>(0);
     for (UUID id : ids) {
       AddedIdLog.Link link = linksByKey.get(TransferKey.create(bankId, id));
       if (link != null && !ids.contains(link.firstId()) && transfer.getKind().allowsAlternateId()) {
-        Transfer linked = transfer.withAlternateId(link.firstId());
-        return id.equals(transfer.id()) ? linked.withDerivedId(!link.isUetr()) : linked;
+        links.add(
+            transfer.withAlternateId(null).withId(id).withAlternateId(link.firstId()).withDerivedId(!link.isUetr()));
       }
     }
-    return null;
+    return links;
   }
 
   private CompletableFuture<Outcome> recordLinks(
       AddedIdLog target, int bankId, Transfer transfer, Outcome outcome) {
-    List<UUID> ids = listIds(transfer);
-    List<UUID> firstIds =
-        outcome instanceof Outcome.Saved saved ? listIds(saved.receipt().getTransfer()) : ids;
-    if (firstIds.containsAll(ids)) {
+    if (!(outcome instanceof Outcome.Saved saved)) {
       return CompletableFuture.completedFuture(outcome);
     }
-    ids.stream()
-        .filter(id -> !firstIds.contains(id))
-        .forEach(
-            id ->
-                target.addLink(
-                    bankId,
-                    id,
-                    new AddedIdLog.Link(
-                        firstIds.get(0), transfer.hasUetr() && id.equals(transfer.id()))));
+    Transfer first = saved.receipt().getTransfer();
+    List<UUID> addedIds = new ArrayList<>(listIds(transfer));
+    addedIds.removeAll(listIds(first));
+    if (addedIds.isEmpty()) {
+      return CompletableFuture.completedFuture(outcome);
+    }
+    for (UUID id : addedIds) {
+      boolean isUetr = transfer.hasUetr() && id.equals(transfer.id());
+      target.addLink(bankId, id, new AddedIdLog.Link(first.id(), isUetr, saved.receipt().getPosition()));
+    }
     // The payment is saved whether or not this client can log the link.
     return CompletableFuture.completedFuture(target)
         .thenAcceptAsync(AddedIdLinker::flushLog, workerExecutor)
