@@ -173,13 +173,7 @@ public final class BankClient extends AccountReader {
             (linked, policy) ->
                 core.getSubmitter()
                     .submitWhile(
-                        bank,
-                        linked,
-                        policy,
-                        resendCheck,
-                        deadlineNanos,
-                        sendCondition,
-                        openCall));
+                        bank, linked, policy, resendCheck, deadlineNanos, sendCondition, openCall));
   }
 
   /**

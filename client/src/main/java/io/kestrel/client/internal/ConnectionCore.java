@@ -112,9 +112,7 @@ public final class ConnectionCore {
     this.genesis = genesis;
     addedIdLinker =
         new AddedIdLinker(
-            stateStore instanceof StateFile file
-                ? file.openAddedIds(genesis)
-                : null,
+            stateStore instanceof StateFile file ? file.openAddedIds(genesis) : null,
             runtime.workerExecutor());
     connectionExecutor = runtime.connectionExecutor();
     scheduler = new StoppableScheduler(runtime.scheduler());

@@ -3,9 +3,9 @@ package io.kestrel.client.state;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.file.DurableDirectories;
 import io.kestrel.protocol.file.PrivateFiles;
+import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -39,7 +39,11 @@ public final class AddedIdLog {
   private static final String UUID_PATTERN = "([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})";
   private static final Pattern LINE =
       Pattern.compile(
-          "([0-9]{1,2}) ([0-9]{1,10}) " + UUID_PATTERN + " " + UUID_PATTERN + " (true|false) ([0-9]{1,18})");
+          "([0-9]{1,2}) ([0-9]{1,10}) "
+              + UUID_PATTERN
+              + " "
+              + UUID_PATTERN
+              + " (true|false) ([0-9]{1,18})");
 
   private static final int MAX_APPEND_BYTES = 8000;
 
@@ -54,7 +58,10 @@ public final class AddedIdLog {
     this.recoveryCount = genesis.getRecoveryCount();
   }
 
-  /** Returns the link of each key that was added, before the last recovery, to a payment that is kept. */
+  /**
+   * Returns the link of each key that was added, before the last recovery, to a payment that is
+   * kept.
+   */
   public Map<TransferKey, Link> readEarlierLinks() throws IOException {
     Map<TransferKey, Link> linksByKey = new HashMap<>();
     if (recoveryCount > 0 && Files.exists(file)) {
@@ -62,11 +69,17 @@ public final class AddedIdLog {
         for (String line = reader.readLine(); line != null; line = reader.readLine()) {
           Matcher fields = LINE.matcher(line);
           // An interrupted append leaves a partial line, whose outcome was not reported.
-          if (fields.matches() && Integer.parseInt(fields.group(1)) < recoveryCount && Long.parseLong(fields.group(6)) < genesis.getFirstVoidPosition(Integer.parseInt(fields.group(1)))) {
+          if (fields.matches()
+              && Integer.parseInt(fields.group(1)) < recoveryCount
+              && Long.parseLong(fields.group(6))
+                  < genesis.getFirstVoidPosition(Integer.parseInt(fields.group(1)))) {
             linksByKey.put(
                 TransferKey.create(
                     Integer.parseInt(fields.group(2)), UUID.fromString(fields.group(3))),
-                new Link(UUID.fromString(fields.group(4)), Boolean.parseBoolean(fields.group(5)), Long.parseLong(fields.group(6))));
+                new Link(
+                    UUID.fromString(fields.group(4)),
+                    Boolean.parseBoolean(fields.group(5)),
+                    Long.parseLong(fields.group(6))));
           }
         }
       }
@@ -77,7 +90,17 @@ public final class AddedIdLog {
   /** Queues a line for {@link #flushLinks}. */
   public void addLink(int bankId, UUID addedId, Link link) {
     pendingLines.add(
-        recoveryCount + " " + bankId + " " + addedId + " " + link.firstId() + " " + link.isUetr() + " " + link.firstPosition());
+        recoveryCount
+            + " "
+            + bankId
+            + " "
+            + addedId
+            + " "
+            + link.firstId()
+            + " "
+            + link.isUetr()
+            + " "
+            + link.firstPosition());
   }
 
   /** Returns once the queued lines are durable. Concurrent calls share a sync. */

@@ -2,13 +2,13 @@ package io.kestrel.client.state;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.codec.BigEndian;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.file.AtomicFiles;
 import io.kestrel.protocol.file.DurableDirectories;
+import io.kestrel.protocol.genesis.Genesis;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -1,7 +1,5 @@
 package io.kestrel.client.internal.submission;
 
-import java.util.function.Supplier;
-import java.util.ArrayList;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.internal.callback.Callbacks;
 import io.kestrel.client.state.AddedIdLog;
@@ -10,18 +8,21 @@ import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an ID that a resend has added linked to its payment across recoveries. It logs the link
- * before the resend's outcome, and after a recovery records it again before it submits that ID. Thread-safe.
+ * before the resend's outcome, and after a recovery records it again before it submits that ID.
+ * Thread-safe.
  */
 public final class AddedIdLinker {
   private final @Nullable AddedIdLog log;
@@ -52,7 +53,8 @@ public final class AddedIdLinker {
             ? List.of(transfer.id())
             : listIds(transfer);
     CompletableFuture<Outcome> result =
-        submitAfterLinks(listLinks(bankId, transfer, ids), submit, () -> submit.apply(transfer, keyPolicy));
+        submitAfterLinks(
+            listLinks(bankId, transfer, ids), submit, () -> submit.apply(transfer, keyPolicy));
     return ids.size() == 1
         ? result
         : result.thenCompose(outcome -> recordLinks(log, bankId, transfer, outcome));
@@ -73,7 +75,8 @@ public final class AddedIdLinker {
                     ? submitAfterLinks(links.subList(1, links.size()), submit, submitTransfer)
                     : CompletableFuture.completedFuture(
                         new Outcome.Unknown(
-                            "the ID belongs to a payment from before the recovery, and was not linked to it again: "
+                            "the ID belongs to a payment from before the recovery, and was not"
+                                + " linked to it again: "
                                 + outcome)));
   }
 
@@ -84,7 +87,11 @@ public final class AddedIdLinker {
       AddedIdLog.Link link = linksByKey.get(TransferKey.create(bankId, id));
       if (link != null && !ids.contains(link.firstId()) && transfer.getKind().allowsAlternateId()) {
         links.add(
-            transfer.withAlternateId(null).withId(id).withAlternateId(link.firstId()).withDerivedId(!link.isUetr()));
+            transfer
+                .withAlternateId(null)
+                .withId(id)
+                .withAlternateId(link.firstId())
+                .withDerivedId(!link.isUetr()));
       }
     }
     return links;
@@ -103,7 +110,8 @@ public final class AddedIdLinker {
     }
     for (UUID id : addedIds) {
       boolean isUetr = transfer.hasUetr() && id.equals(transfer.id());
-      target.addLink(bankId, id, new AddedIdLog.Link(first.id(), isUetr, saved.receipt().getPosition()));
+      target.addLink(
+          bankId, id, new AddedIdLog.Link(first.id(), isUetr, saved.receipt().getPosition()));
     }
     // The payment is saved whether or not this client can log the link.
     return CompletableFuture.completedFuture(target)
