@@ -49,3 +49,4 @@ Independent, model-run tests and reviews suspected these. Each verdict is by rea
 | `status` [exited with 1 directly after `dev up`](test-races.md). | `dev up` waits until each region has accepted writes once, and `status` requires that of all at one moment. Replicas that have just started on busy cores [refuse at times](cpu-shortage.md), so both may have been right. It was not reproduced. |
 | A region that became active after all lower IDs were retired [exports no receipt](bugs/only-retired-regions-known.md). | Not attempted. |
 | A cold gateway's reads took 6 to 9 s at 88,000 incoming legs a second. | Seen in one of six runs, and not repeated. |
+| An outside checker of clients' records misses its deadline for recovery. | Eight runs had all kinds of traffic on 4 saturated cores; the checker asks for 8. None had a wrong outcome, and three passed. In the other five, which include all four of its plan of bank moves, operators' commands had not ended after 90 s: they timed out, or lost their sequence number to each other. Commands took up to 46 s there. No run had idle cores, so the cause is not proved. |
