@@ -18,6 +18,14 @@ A model-run review listed the tests that were weaker in 0.4.0 than in 0.3.0. Eac
 
 ## Not restored
 
+An independent, model-run review compared each test above with its form in 0.3.0. It judged three to be still weaker:
+
+- The kill under traffic no longer requires that the voters replace the leader, nor that the first call is saved. Only the variant without traffic does.
+- `PeerMessageFuzzTest` allows the busy replica 1.5 MiB more than the idle one, which the old bound did not. The review found 3 MiB there, of which 1 MB is used.
+- `HeapLimiterTest` allows 512 MiB against 288, since [the product's limit rose](mass-expiry.md).
+
+Two more keep their weaker form:
+
 - `ExchangeSimulationTest.replacingEveryFollowerInterruptsNoStream` allows one batch interval, which was 10 ms and is now 20 by default. At 20 ms, the highest latency of São Paulo is 246 ms without replacements, and 244, 260 and 259 with them.
   Ten control phases without a replacement had 243 to 244 ms, so the replacement does cause the 14 ms. It is less than one interval, and its cause was not traced.
 - A current read takes as long as a transfer, not 20 ms. The lease that made it fast trusted clocks, and [gave stale answers](current-reads.md).

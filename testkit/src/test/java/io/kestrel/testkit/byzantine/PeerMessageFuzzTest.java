@@ -102,7 +102,7 @@ class PeerMessageFuzzTest {
 
     assertThat(RetainedSize.estimateBytes(target.getReplica()) - busyBytes)
         .isLessThan(maxGrowthBytes);
-    assertThat(busyBytes).isLessThan(2 * maxGrowthBytes + (3L << 20));
+    assertThat(busyBytes).isLessThan(2 * maxGrowthBytes + (3L << 19));
   }
 
   /**
