@@ -116,6 +116,5 @@ We did not convert the RocksDB files: they lack the other regions' IDs.
 ## Not done
 
 - A joiner fetches the filters of all banks, and could start with its own banks' filters.
-- No scrub reads the runs. A look-up, a peer's request or a merge finds damage, which then costs the whole run.
 - A leader with local runs does not know what a batch costs voters with remote ones, so it [limits each bank's old IDs](bugs/repeated-ids-replace-leader.md).
 - A voter that no peer gives the newest entries still has a gap, as does every backfilling voter before rules version 4.

@@ -24,10 +24,12 @@ public final class ArchiveScenario implements Scenario {
   private static final int[] REGION_COUNTS = {1, 2, 2, 3, 3};
   private static final int[] VOTER_COUNTS = {4, 4, 4, 5, 7};
 
+  private final long seed;
   private final RandomGenerator random;
   private final Simulation simulation;
 
   public ArchiveScenario(long seed) {
+    this.seed = seed;
     random = new SplittableRandom(~seed);
     simulation =
         new Simulation(
@@ -50,7 +52,7 @@ public final class ArchiveScenario implements Scenario {
 
   @Override
   public void run() {
-    // A retirement may take the only intact copy before a scrub has found the damage of the others.
+    // A region that is destroyed may have the only intact copy.
     boolean losesData = random.nextInt(4) > 0;
     Set<FaultKind> kinds = EnumSet.allOf(FaultKind.class);
     if (losesData) {
@@ -74,6 +76,12 @@ public final class ArchiveScenario implements Scenario {
     IndexChecker.checkResolvedIds(simulation, RECOVERY_TIMEOUT);
     archiveFaults.restoreStores();
     faults.checkCompletion();
+    checkArchives();
+    new LastCopyFaults(simulation, RECOVERY_TIMEOUT).injectFault(seed);
+    checkArchives();
+  }
+
+  private void checkArchives() {
     simulation.runUntil(
         "every archive is intact",
         () ->
