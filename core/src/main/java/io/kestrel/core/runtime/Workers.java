@@ -22,7 +22,9 @@ public interface Workers {
     /** Reads of an archive that a call or a peer waits for. A store that hangs can fill it. */
     ARCHIVE_READS,
     /** Uploads to an archive, and their verification. */
-    ARCHIVE_MAINTENANCE
+    ARCHIVE_MAINTENANCE,
+    /** The checks of the current and the former store, which a hung read must not delay. */
+    ARCHIVE_PROBES
   }
 
   /**

@@ -19,6 +19,7 @@ public final class WorkerPools implements Workers, AutoCloseable {
   private static final int MAINTENANCE_THREAD_COUNT = 6;
   private static final int ARCHIVE_READ_THREAD_COUNT = 16;
   private static final int ARCHIVE_MAINTENANCE_THREAD_COUNT = 3;
+  private static final int ARCHIVE_PROBE_THREAD_COUNT = 2;
   private static final int IDLE_TIMEOUT_SECONDS = 30;
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 10;
   private static final long WAKEUP_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
@@ -35,6 +36,7 @@ public final class WorkerPools implements Workers, AutoCloseable {
     addPool(Pool.READS, READ_THREAD_COUNT);
     addPool(Pool.CLIENT_READS, READ_THREAD_COUNT);
     addPool(Pool.MAINTENANCE, MAINTENANCE_THREAD_COUNT);
+    addPool(Pool.ARCHIVE_PROBES, ARCHIVE_PROBE_THREAD_COUNT);
     addPool(Pool.ARCHIVE_READS, ARCHIVE_READ_THREAD_COUNT);
     addPool(Pool.ARCHIVE_MAINTENANCE, ARCHIVE_MAINTENANCE_THREAD_COUNT);
   }

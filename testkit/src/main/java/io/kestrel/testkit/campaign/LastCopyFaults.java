@@ -77,8 +77,10 @@ record LastCopyFaults(Simulation simulation, Duration timeout) {
     simulation.getReplicas(retiredId).forEach(SimulatedReplica::losePower);
     for (int clusterId : simulation.getNewestLedger().getTopology().clusterIds()) {
       // A restart drops the entries that are still in memory.
-      simulation.getVoters(clusterId).forEach(SimulatedReplica::kill);
-      simulation.getVoters(clusterId).forEach(SimulatedReplica::start);
+      for (SimulatedReplica voter : simulation.getVoters(clusterId)) {
+        voter.kill();
+        voter.start();
+      }
     }
   }
 

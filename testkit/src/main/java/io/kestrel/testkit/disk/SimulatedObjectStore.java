@@ -26,6 +26,7 @@ public final class SimulatedObjectStore implements ObjectStore {
   private final Set<String> unreadableNames = new HashSet<>();
   private final Set<String> readNames = new HashSet<>();
 
+  private int segmentCallCount;
   private boolean isDown;
   private boolean isFull;
   private boolean isMutable;
@@ -71,6 +72,11 @@ public final class SimulatedObjectStore implements ObjectStore {
     return names;
   }
 
+  /** Counts the attempts to open a segment, also while the store is down. */
+  public int getSegmentCallCount() {
+    return segmentCallCount;
+  }
+
   public void flipBit(String name, int offset) {
     byte[] bytes = requireNonNull(objects.get(name)).clone();
     bytes[offset] ^= 1;
@@ -110,6 +116,7 @@ public final class SimulatedObjectStore implements ObjectStore {
 
   @Override
   public long getSize(String name) {
+    segmentCallCount += name.startsWith("segment-") ? 1 : 0;
     requireAvailable(isDown, "down");
     byte[] bytes = objects.get(name);
     return bytes == null ? ABSENT : bytes.length;

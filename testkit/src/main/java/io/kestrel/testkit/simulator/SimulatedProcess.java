@@ -149,9 +149,13 @@ public final class SimulatedProcess implements Scheduler, Workers {
         switch (pool) {
           case VERIFICATION, CERTIFICATES -> MAX_VERIFICATION_NANOS;
           case READS, CLIENT_READS -> MAX_READ_NANOS;
-          case MAINTENANCE, ARCHIVE_READS, ARCHIVE_MAINTENANCE -> MAX_MAINTENANCE_NANOS;
+          case MAINTENANCE, ARCHIVE_READS, ARCHIVE_MAINTENANCE, ARCHIVE_PROBES ->
+              MAX_MAINTENANCE_NANOS;
         };
-    boolean usesArchive = pool == Pool.ARCHIVE_READS || pool == Pool.ARCHIVE_MAINTENANCE;
+    boolean usesArchive =
+        pool == Pool.ARCHIVE_READS
+            || pool == Pool.ARCHIVE_MAINTENANCE
+            || pool == Pool.ARCHIVE_PROBES;
     schedule(
         random.nextLong(maxNanos / 2) + (usesArchive ? archiveDelayNanos.getAsLong() : 0),
         () -> {

@@ -201,9 +201,11 @@ class ArchiveReleaseTest extends ArchiveScenarioSteps {
     silent.kill();
 
     waitUntilVoting(replaceMember(silent));
-    simulation.runFor(LONG_OUTAGE);
+    for (int second = 0; second < 45; second++) {
+      simulation.runFor(Duration.ofSeconds(1));
+      assertThat(readRemoval(silent)).as("progress").isEqualTo(ChangeProgress.State.WAITING);
+    }
 
-    assertThat(readRemoval(silent)).as("progress").isEqualTo(ChangeProgress.State.WAITING);
     otherStore.setDown(false);
     runUntil("the release", () -> readRemoval(silent) == ChangeProgress.State.COMPLETED);
   }

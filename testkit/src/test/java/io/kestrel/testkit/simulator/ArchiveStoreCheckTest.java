@@ -125,6 +125,21 @@ class ArchiveStoreCheckTest extends ArchiveScenarioSteps {
   }
 
   @Test
+  void refillReadsNoFormerStoreThatDoesNotRespond() {
+    startSmallNetwork(4, 4);
+    SimulatedObjectStore former = setNewArchive(FRANKFURT);
+    dropFirstRun(FRANKFURT);
+    former.setDown(true);
+    simulation.runFor(TIME_TO_VOTE);
+    int callCount = former.getSegmentCallCount();
+
+    setNewArchive(FRANKFURT);
+    waitUntilIntact(FRANKFURT);
+
+    assertThat(former.getSegmentCallCount()).isEqualTo(callCount);
+  }
+
+  @Test
   void failingUploadIsReported() {
     startSmallNetwork(4);
     SimulatedObjectStore store = setNewArchive(FRANKFURT);

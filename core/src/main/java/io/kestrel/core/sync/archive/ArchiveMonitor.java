@@ -3,10 +3,13 @@ package io.kestrel.core.sync.archive;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.ArchiveOwner;
 import io.kestrel.core.store.ArchiveStore;
+import io.kestrel.ledger.Archive;
 import io.kestrel.protocol.command.ArchiveLocation;
 import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.protocol.command.SetArchive;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that the region's store responds, is its own, and is write-once. Used on the replica
@@ -19,6 +22,7 @@ final class ArchiveMonitor {
   private static final long PROTECTION_LIFETIME_NANOS = TimeUnit.HOURS.toNanos(6);
 
   private static final long PROTECTION_RETRY_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long FORMER_PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final String NOT_CHECKED = "the store has not responded";
 
   private record Probe(String ownerProblem, boolean isWriteOnce) {}
@@ -31,6 +35,14 @@ final class ArchiveMonitor {
   private boolean isWriteOnce;
   private long nextProbeNanos;
   private long protectionExpiryNanos;
+
+  /** The former store, or else the current one, if its last probe succeeded. */
+  private @Nullable ArchiveLocation respondingLocation;
+
+  /** {@link Long#MAX_VALUE} unless a probe of the former store is running. */
+  private long formerProbeDeadlineNanos = Long.MAX_VALUE;
+
+  private long nextFormerProbeNanos = Long.MIN_VALUE;
 
   ArchiveMonitor(ArchiveContext context) {
     this.context = context;
@@ -45,9 +57,19 @@ final class ArchiveMonitor {
         : problem;
   }
 
-  /** Returns whether a read is worth an attempt. A former archive is not probed. */
+  /** Returns whether a read is worth an attempt. */
   boolean mayServeReads() {
     return (isReachable && !isProbeOverdue()) || context.getHistory().formerArchive() != null;
+  }
+
+  /** Returns the former store if it does not respond, since each read of it may hold a thread. */
+  @Nullable ArchiveLocation findUnreachableFormerStore() {
+    Archive former = context.getHistory().formerArchive();
+    return former == null
+            || (former.location().equals(respondingLocation)
+                && context.getNowNanos() < formerProbeDeadlineNanos)
+        ? null
+        : former.location();
   }
 
   /**
@@ -69,6 +91,7 @@ final class ArchiveMonitor {
   }
 
   void onTick() {
+    probeFormerStore();
     if (isProbing) {
       return;
     }
@@ -92,7 +115,7 @@ final class ArchiveMonitor {
     boolean hasRecords = context.getHistory().heldSize() > 0;
     boolean checksProtection = !settings.allowsMutableStore() && nowNanos >= protectionExpiryNanos;
     context.submitTask(
-        Workers.Pool.ARCHIVE_READS,
+        Workers.Pool.ARCHIVE_PROBES,
         () -> {
           ArchiveStore store = context.storage().archives().openStore(location);
           String ownerProblem = describeOwnerProblem(store, expected, hasRecords);
@@ -110,6 +133,26 @@ final class ArchiveMonitor {
           }
           setProblem(probe == null ? outcome.problem() : describeProblem(probe));
         });
+  }
+
+  private void probeFormerStore() {
+    Archive former = context.getHistory().formerArchive();
+    long nowNanos = context.getNowNanos();
+    if (former == null) {
+      respondingLocation = isReachable && !isProbeOverdue() ? settings.location() : null;
+    } else if (formerProbeDeadlineNanos == Long.MAX_VALUE && nowNanos >= nextFormerProbeNanos) {
+      formerProbeDeadlineNanos = nowNanos + FORMER_PROBE_TIMEOUT_NANOS;
+      nextFormerProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+      context.submitTask(
+          Workers.Pool.ARCHIVE_PROBES,
+          () ->
+              Optional.ofNullable(
+                  context.storage().archives().openStore(former.location()).readOwner()),
+          outcome -> {
+            formerProbeDeadlineNanos = Long.MAX_VALUE;
+            respondingLocation = outcome.value() == null ? null : former.location();
+          });
+    }
   }
 
   private boolean isProbeOverdue() {

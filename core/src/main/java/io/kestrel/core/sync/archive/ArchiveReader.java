@@ -10,6 +10,7 @@ import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.ledger.Archive;
 import io.kestrel.ledger.RegionHistory;
 import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.command.ArchiveLocation;
 import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.protocol.command.IdRun;
 import io.kestrel.protocol.crypto.Hash;
@@ -31,9 +32,14 @@ final class ArchiveReader {
 
   private final ArchiveContext context;
   private final AtomicLong suspectPosition = new AtomicLong(Entry.NO_POSITION);
+  private volatile @Nullable ArchiveLocation skippedLocation;
 
   ArchiveReader(ArchiveContext context) {
     this.context = context;
+  }
+
+  void setSkippedLocation(@Nullable ArchiveLocation location) {
+    skippedLocation = location;
   }
 
   /** Returns a position at which a read has failed, or {@link Entry#NO_POSITION}. */
@@ -148,7 +154,7 @@ final class ArchiveReader {
       RegionHistory history, long position, BiFunction<ArchiveStore, ArchivedRange, T> reader) {
     for (Archive archive : history.listReadableArchives()) {
       ArchivedRange range = archive.findRange(position);
-      if (range != null) {
+      if (range != null && !archive.location().equals(skippedLocation)) {
         ArchiveOutcome<T> outcome =
             ArchiveOutcome.runTask(
                 () ->

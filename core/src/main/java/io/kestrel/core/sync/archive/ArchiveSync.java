@@ -102,6 +102,7 @@ public final class ArchiveSync {
 
   public void onTick() {
     monitor.onTick();
+    reader.setSkippedLocation(monitor.findUnreachableFormerStore());
     if (!context.getHistory().holdsDroppedPrefix()) {
       refillLedgerSize = context.signer().ledger().getSize();
     }
