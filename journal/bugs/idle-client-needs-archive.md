@@ -10,11 +10,13 @@ So it affects any client that was idle for longer than the retention.
 | option | verdict |
 | --- | --- |
 | Replicas keep every leaf hash | 32 bytes per entry of the whole ledger, on a disk that should stay flat. |
-| The client omits the proof by itself when replicas cannot give it | Voters that forked the ledger would say so too, and the check would be worthless. |
 | The client stores the nodes that the proof needs | They cover entries after its ledger's end, which did not exist when it read. |
 | Delete the state file | It also holds the sent IDs, the configurations, and the size that reads must reach. |
-| **`--skip-consistency-proof`, named in the error** | One read omits the proof, and stores a recent ledger. It is still certified and at least as long. |
+| `--skip-consistency-proof`, named in the error | The first change. An outage still needed an operator at each idle client. |
+| **The client omits the proof once f + 1 current voters say that it needs dropped entries that they cannot read** | One of them is correct, so a liar cannot cause it. The answer is still certified and at least as long, so it extends the earlier one while at most f voters lie. |
 
-The TypeScript client has no such option.
+The proof of any size needs the leaf hashes to its right, so no smaller store on the replicas can supply it. A receipt already moves the state file's ledger without one. The TypeScript client asks for no consistency proof.
 
-**Test.** `ArchiveTest.idleClientReadsDuringAnOutageOfTheArchiveOnlyIfItSkipsOneConsistencyProof`. `idleClientReadsWithDefaultSettingsDuringAnOutageOfTheArchive` is expected to fail.
+**Cost.** The proof was also a check on a cluster with more than f liars. Those can now make one read omit it, by claiming such an outage.
+
+**Test.** `ArchiveTest.idleClientReadsWithDefaultSettingsDuringAnOutageOfTheArchive` and `idleClientWithAForeignLedgerReadsOnlyIfItSkipsOneConsistencyProof`.

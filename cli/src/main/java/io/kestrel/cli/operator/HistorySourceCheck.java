@@ -63,7 +63,7 @@ final class HistorySourceCheck {
                     .thenApply(
                         answer ->
                             answer.source().clusterId() == clusterId
-                                && answer.view().getStoresHistory()
+                                && MembershipViews.confirmsHistory(answer.view(), name)
                                 && answer.view().getLedgerSize() >= membership.getLedgerSize()))) {
       throw new CommandFailure(
           "%s no longer votes, but may hold the last copies of some entries: fewer than f + 1 voters of %s confirm that they store the whole history. Keep its disk, and repeat the command after their backfill."

@@ -56,7 +56,7 @@ abstract class OperatorTestBase {
         region,
         frame -> {
           if (frame.hasMembership() && isBackfilling.get()) {
-            frame.getMembershipBuilder().clearStoresHistory();
+            frame.getMembershipBuilder().clearStoresHistory().clearAwaitedMembers();
           }
           if (frame.hasOperatorStatus() && isBackfilling.get()) {
             frame.getOperatorStatusBuilder().setDetailsJson("{}");

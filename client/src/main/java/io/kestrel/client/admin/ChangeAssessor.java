@@ -154,10 +154,10 @@ public final class ChangeAssessor {
           "%s no longer votes. Keep its disk: only the voters of %s can confirm that they store its history."
               .formatted(name, cluster.getName()));
     }
-    if (!membership.view().getStoresHistory()) {
+    if (!MembershipViews.confirmsHistory(membership.view(), name)) {
       return new ChangeProgress(
           State.WAITING,
-          "%s no longer votes. Keep it running, and keep its disk: %d voter(s) confirm that they store the whole history, expected %d. If the region has an archive, `kestrel archive status` shows its read-back."
+          "%s no longer votes. Keep it running, and keep its disk: %d voter(s) confirm that they store the whole history, expected %d. They wait for a new voter's backfill, or read their disks back; `kestrel archive status` shows the read-back of an archive."
               .formatted(name, membership.storingVoterCount(), source.getWeakQuorumSize()));
     }
     Optional<MemberStatus> retiring = MembershipViews.findMember(cluster, name);

@@ -31,6 +31,9 @@ public final class TrustedState {
   /** The ledger that the next read must provably extend. Receipts carry no such proof. */
   private TreeHead lastReadHead;
 
+  /** A size whose consistency proof needs archived entries that no replica can read; 0 if none. */
+  private long unprovableSize;
+
   /** Null after a failed save. */
   private @Nullable ClientState savedState;
 
@@ -78,6 +81,15 @@ public final class TrustedState {
   /** Lets the next read omit its consistency proof. It must still reach the verified size. */
   public void clearReadHead() {
     lastReadHead = new TreeHead(0, MerkleHashes.EMPTY_ROOT);
+  }
+
+  /** Called once f + 1 current voters have said that they cannot prove to extend {@code size}. */
+  public void recordUnprovableSize(long size) {
+    unprovableSize = size;
+  }
+
+  public boolean isUnprovable(long size) {
+    return size == unprovableSize;
   }
 
   public void advanceReadHead(TreeHead head) {

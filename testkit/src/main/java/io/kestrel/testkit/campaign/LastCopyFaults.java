@@ -55,6 +55,8 @@ record LastCopyFaults(Simulation simulation, Duration timeout) {
     int retiredId = clusterIds.getLast();
     List<SimulatedReplica> leaving = simulation.getVoters(retiredId);
     for (int clusterId : clusterIds.subList(0, clusterIds.size() - 1)) {
+      // The scrub of a slow store finds the damage later than the release could follow.
+      simulation.getArchives().setDelay(clusterId, Duration.ofMillis(700));
       forEachFirstObject(
           clusterId,
           (store, name) -> {
@@ -76,6 +78,7 @@ record LastCopyFaults(Simulation simulation, Duration timeout) {
         timeout);
     simulation.getReplicas(retiredId).forEach(SimulatedReplica::losePower);
     for (int clusterId : simulation.getNewestLedger().getTopology().clusterIds()) {
+      simulation.getArchives().setDelay(clusterId, Duration.ZERO);
       // A restart drops the entries that are still in memory.
       for (SimulatedReplica voter : simulation.getVoters(clusterId)) {
         voter.kill();

@@ -99,19 +99,20 @@ final class ArchiveMutations {
             CAMPAIGN,
             "every archive is intact"),
         new Mutation(
-            "archive: a retired region is released without a read-back",
+            "archive: a release of a region needs no read-back",
             "core.sync.archive.ArchiveSync",
             "!departures.awaitsArchive(null)",
             "true",
-            CAMPAIGN,
+            Detector.create("campaign.CampaignTest", "runArchiveSeed", 5),
             "every archive is intact|P1"),
         new Mutation(
-            "archive: a disk counts without a read-back",
+            "archive: a release needs no read-back of the disks",
             "core.sync.archive.DiskReadBack",
             "isJoining || (successor",
             "true || (successor",
-            CAMPAIGN,
-            "P1|timeout"),
+            Detector.create(
+                "simulator.DiskReadBackTest", "retiredRegionIsReleasedOnlyAfterTheRepair"),
+            "serves every entry|is complete"),
         new Mutation(
             "archive: a release ignores the other regions",
             "core.sync.archive.DepartureCheck",

@@ -15,7 +15,7 @@ final class HandoverMutations {
         new Mutation(
             "silence releases a disk",
             "client.admin.ChangeAssessor",
-            "!membership.view().getStoresHistory()",
+            "!MembershipViews.confirmsHistory(membership.view(), name)",
             "false",
             CAMPAIGN,
             TOO_FEW_COPIES),

@@ -156,8 +156,9 @@ class ArchiveReleaseTest extends ArchiveScenarioSteps {
     assertThat(countUnverified(observed)).isLessThan(droppedSize * 3 / 4);
   }
 
-  @Test
-  void silentVoterIsReleasedWhileEachVoterIsReplacedWithinOneReadBack() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void silentVoterIsReleasedWhileEachVoterIsReplacedWithinOneReadBack(boolean areOthersSilent) {
     startWithDroppedPrefix(4);
     simulation.getBanks().stopTraffic();
     simulation.runFor(TIME_TO_VOTE);
@@ -176,13 +177,21 @@ class ArchiveReleaseTest extends ArchiveScenarioSteps {
               .filter(simulation.getVoters(FRANKFURT)::contains)
               .findFirst()
               .orElseThrow();
+      if (areOthersSilent) {
+        oldest.kill();
+      }
       waitUntilVoting(replaceMember(oldest));
       runUntil(
           "its handover",
           () ->
-              simulation.getNewestLedger().findMember(FRANKFURT, oldest.getMember().identityKey())
-                  == null);
+              areOthersSilent
+                  || simulation
+                          .getNewestLedger()
+                          .findMember(FRANKFURT, oldest.getMember().identityKey())
+                      == null);
       oldest.losePower();
+      // The first read in an epoch only starts the voters' flush.
+      var _ = readRemoval(silent);
       simulation.runFor(Duration.ofSeconds(10));
     }
 

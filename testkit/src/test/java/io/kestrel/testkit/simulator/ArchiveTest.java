@@ -1,5 +1,6 @@
 package io.kestrel.testkit.simulator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +15,8 @@ import io.kestrel.client.state.ClientStateStore;
 import io.kestrel.core.store.BalanceIndex;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
+import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.testkit.disk.SimulatedObjectStore;
@@ -27,7 +30,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Regions move their history to archives, and back. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -129,17 +131,20 @@ class ArchiveTest extends ArchiveScenarioSteps {
   }
 
   @Test
-  void idleClientReadsDuringAnOutageOfTheArchiveOnlyIfItSkipsOneConsistencyProof() {
+  void idleClientWithAForeignLedgerReadsOnlyIfItSkipsOneConsistencyProof() {
     startSmallNetwork(4);
     var state = new MemoryStateStore();
     long oldSize = awaitResult(readLedgerHead("early", state, false)).value().size();
-    archiveLedgerAndStopStore();
+    ClientState saved = requireNonNull(state.load());
+    state.save(saved.withReadHead(new TreeHead(oldSize + 1, Hash.ZERO)));
+    setNewArchive(FRANKFURT);
+    growLedger(3_000);
+    waitUntilDropped(FRANKFURT, 2_700);
 
     var strictRead = readLedgerHead("strict", state, false);
     runUntil("the end of the read", strictRead::isDone);
 
-    assertThatThrownBy(strictRead::join)
-        .hasMessageContainingAll("size=" + oldSize, "--skip-consistency-proof");
+    assertThatThrownBy(strictRead::join).hasMessageContaining("invalid reply");
     assertThat(awaitResult(readLedgerHead("skipping", state, true)).value().size())
         .isGreaterThan(2_700);
     assertThat(awaitResult(readLedgerHead("later", state, false)).value().size())
@@ -147,9 +152,6 @@ class ArchiveTest extends ArchiveScenarioSteps {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The consistency proof needs leaf hashes that only the archive has.",
-      withExceptions = AssertionError.class)
   void idleClientReadsWithDefaultSettingsDuringAnOutageOfTheArchive() {
     startSmallNetwork(4);
     var state = new MemoryStateStore();

@@ -1,6 +1,7 @@
 package io.kestrel.client.internal.operator;
 
 import io.kestrel.client.AgreedMembership;
+import io.kestrel.client.admin.MembershipViews;
 import io.kestrel.client.internal.ConnectionCore;
 import io.kestrel.client.internal.session.CallContext;
 import io.kestrel.client.internal.session.ClusterSession;
@@ -97,7 +98,8 @@ public final class MembershipPoll {
   }
 
   private static Membership extractState(Membership view) {
-    Membership.Builder state = view.toBuilder().clearLedgerSize().clearStoresHistory();
+    Membership.Builder state =
+        view.toBuilder().clearLedgerSize().clearStoresHistory().clearAwaitedMembers();
     for (ClusterMembership.Builder cluster : state.getClustersBuilderList()) {
       cluster.getMembersBuilderList().forEach(MemberStatus.Builder::clearResponsive);
       cluster.getRequestedChangesBuilderList().forEach(RequestedChange.Builder::clearWaitReason);
@@ -130,6 +132,15 @@ public final class MembershipPoll {
     merged
         .setLedgerSize(sizes[sizes.length - source.getWeakQuorumSize()])
         .setStoresHistory(storingCount >= source.getWeakQuorumSize());
+    if (getSourceEpoch(state) == source.epoch()
+        && isAffirmed(
+            views, view -> view.getStoresHistory() || view.getAwaitedMembersCount() > 0)) {
+      views.stream()
+          .flatMap(view -> view.getAwaitedMembersList().stream())
+          .distinct()
+          .filter(name -> !isAffirmed(views, view -> MembershipViews.confirmsHistory(view, name)))
+          .forEach(merged::addAwaitedMembers);
+    }
     return new AgreedMembership(
         merged.build(), source, storingCount, times.chainMillis(), times.networkMillis());
   }

@@ -22,18 +22,29 @@ import java.util.List;
 
 /**
  * What the client had verified when a read began. The answer must be at least as large, and must
- * provably extend the ledger of the latest earlier read.
+ * provably extend the ledger of the latest earlier read. If that proof needs an archive that is
+ * down, the certificate suffices: one of its signers is correct, and all correct voters have one
+ * ledger.
  */
 public final class ReadBasis {
   private final TrustedState trustedState;
   private final long minSize;
   private final TreeHead previousHead;
 
+  /** Whether a correct voter has certified {@link #previousHead}. */
+  private final boolean isPreviousHeadTrusted;
+
   public ReadBasis(TrustedState trustedState) {
-    this(trustedState, trustedState.getLastReadHead());
+    this(trustedState, trustedState.getLastReadHead(), /* isPreviousHeadTrusted= */ true);
   }
 
-  ReadBasis(TrustedState trustedState, TreeHead previousHead) {
+  ReadBasis(TrustedState trustedState, TreeHead untrustedHead) {
+    this(trustedState, untrustedHead, /* isPreviousHeadTrusted= */ false);
+  }
+
+  private ReadBasis(
+      TrustedState trustedState, TreeHead previousHead, boolean isPreviousHeadTrusted) {
+    this.isPreviousHeadTrusted = isPreviousHeadTrusted;
     this.trustedState = trustedState;
     this.minSize = trustedState.getVerifiedSize();
     this.previousHead = previousHead;
@@ -51,7 +62,7 @@ public final class ReadBasis {
   public ClientFrame.Builder addLimits(ClientFrame.Builder call, ClusterSession session) {
     return call.setMinSize(minSize)
         .setMinEpoch(session.getConfiguration().epoch())
-        .setConsistencySize(previousHead.size());
+        .setConsistencySize(isProofWaived() ? 0 : previousHead.size());
   }
 
   /** Verifies an answer and returns its entries. Throws as a {@code CallListener} may. */
@@ -62,7 +73,11 @@ public final class ReadBasis {
       throw new VerificationException(
           "answer has ledgerSize=%d, expected at least %d".formatted(checkpoint.size(), minSize));
     }
-    if (previousHead.size() > 0) {
+    boolean isProofOmitted =
+        isProofWaived()
+            && checkpoint.size() > previousHead.size()
+            && answer.getConsistencyProofCount() == 0;
+    if (previousHead.size() > 0 && !isProofOmitted) {
       List<Hash> hashes =
           answer.getConsistencyProofList().stream()
               .map(bytes -> FrameBytes.decode(bytes, Hash::decode))
@@ -84,5 +99,9 @@ public final class ReadBasis {
           EntryReceipt.listEntries(CheckpointVerifier.verifyRange(certified, range, parents)));
     }
     return new Verified<>(entries, certified.statement());
+  }
+
+  private boolean isProofWaived() {
+    return isPreviousHeadTrusted && trustedState.isUnprovable(previousHead.size());
   }
 }

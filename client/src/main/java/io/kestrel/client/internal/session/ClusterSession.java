@@ -18,8 +18,10 @@ import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.SignedStatement;
 import io.kestrel.protocol.receipt.Statement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,6 +45,7 @@ public final class ClusterSession {
 
   private final SessionEnvironment environment;
   private final TrustedState trustedState;
+  private final Map<ReplicaLink, Long> unprovableSizesByLink = new HashMap<>();
   private final ConfigurationFollower follower;
   private final BankHomes bankHomes;
   private final int clusterId;
@@ -358,6 +361,17 @@ public final class ClusterSession {
     @Override
     public Certified<Checkpoint> verifyCheckpoint(ByteString checkpoint) {
       return ClusterSession.this.verifyCheckpoint(checkpoint);
+    }
+
+    @Override
+    public void onUnprovableSize(ReplicaLink link, long size) {
+      unprovableSizesByLink.put(link, size);
+      unprovableSizesByLink.keySet().retainAll(links);
+      if (isConfirmed()
+          && Collections.frequency(unprovableSizesByLink.values(), size)
+              >= linkedConfiguration.getWeakQuorumSize()) {
+        trustedState.recordUnprovableSize(size);
+      }
     }
 
     @Override

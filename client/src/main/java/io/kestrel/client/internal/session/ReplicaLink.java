@@ -46,6 +46,9 @@ public final class ReplicaLink implements FrameListener {
 
     Certified<Checkpoint> verifyCheckpoint(ByteString checkpoint);
 
+    /** The replica cannot prove that its ledger extends the one of {@code size}. Does not throw. */
+    default void onUnprovableSize(ReplicaLink link, long size) {}
+
     /** Returns the failure to report for a call of {@code principal}. Does not throw. */
     default Failure convertFailure(Principal principal, Failure failure) {
       return failure;
@@ -421,6 +424,9 @@ public final class ReplicaLink implements FrameListener {
       }
     }
     if (calls.remove(frame.getCallId()) != null && failure != null) {
+      if (failure.getUnprovableSize() > 0) {
+        pushHandler.onUnprovableSize(this, failure.getUnprovableSize());
+      }
       call.listener.onFailure(pushHandler.convertFailure(call.principal, failure));
     }
   }

@@ -46,11 +46,14 @@ public final class Failures {
             .formatted(indexedSize, position));
   }
 
-  public static Failure createMissingConsistencyProof(long oldSize) {
+  public static Failure createMissingConsistencyProof(long oldSize, boolean isArchived) {
     return create(
-        ErrorCode.CATCHING_UP,
-        "this replica lacks the entries that prove its ledger to extend the client's of size=%d; use another replica, or if no archive serves them, pass --skip-consistency-proof once"
-            .formatted(oldSize));
+            ErrorCode.CATCHING_UP,
+            "this replica lacks the entries that prove its ledger to extend the client's of size=%d; use another replica"
+                .formatted(oldSize))
+        .toBuilder()
+        .setUnprovableSize(isArchived ? oldSize : 0)
+        .build();
   }
 
   public static Failure createMissingHistory(long position) {

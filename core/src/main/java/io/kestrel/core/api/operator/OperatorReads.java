@@ -101,6 +101,7 @@ public final class OperatorReads {
             .setNetworkEpoch(ledger.getTopology().networkEpoch())
             .setRulesVersion(ledger.getRulesVersion())
             .setStoresHistory(awaitedNames != null && awaitedNames.isEmpty())
+            .addAllAwaitedMembers(Objects.requireNonNullElse(awaitedNames, List.of()))
             .setNetworkOperators(describeOperators(networkOperators));
     boolean checksStoredHistory = call.getFrame().getGetMembership().getChecksStoredHistory();
     for (ClusterMembership cluster : describeClusters()) {

@@ -139,7 +139,9 @@ public final class ProofPage {
         page.addConsistencyProof(FrameBytes.encode(hash));
       }
     } catch (MissingNodeException _) {
-      throw new CallException(Failures.createMissingConsistencyProof(oldSize));
+      throw new CallException(
+          Failures.createMissingConsistencyProof(
+              oldSize, /* isArchived= */ oldSize < store.getRetentionFloor()));
     }
   }
 
