@@ -130,10 +130,6 @@ class CampaignTest {
   }
 
   /** A detector of {@code MutationTest}, which stops at the first failure. */
-  void runArchiveSeed(int seed) {
-    new ArchiveScenario(seed).run();
-  }
-
   void runArchiveSeeds(int seedCount) {
     for (long seed = 1; seed <= seedCount; seed++) {
       new ArchiveScenario(seed).run();

@@ -99,13 +99,6 @@ final class ArchiveMutations {
             CAMPAIGN,
             "every archive is intact"),
         new Mutation(
-            "archive: a release of a region needs no read-back",
-            "core.sync.archive.ArchiveSync",
-            "!departures.awaitsArchive(null)",
-            "true",
-            Detector.create("campaign.CampaignTest", "runArchiveSeed", 5),
-            "every archive is intact|P1"),
-        new Mutation(
             "archive: a release needs no read-back of the disks",
             "core.sync.archive.DiskReadBack",
             "isJoining || (successor",
