@@ -53,7 +53,7 @@ record LastCopyFaults(Simulation simulation, Duration timeout) {
   /** Damages the first segment in every other region, and destroys each disk at its release. */
   private void retireLastIntactRegion(List<Integer> clusterIds) {
     int retiredId = clusterIds.getLast();
-    List<SimulatedReplica> leaving = simulation.getVoters(retiredId);
+    List<SimulatedReplica> leaving = listRunningVoters(retiredId);
     for (int clusterId : clusterIds.subList(0, clusterIds.size() - 1)) {
       // The scrub of a slow store finds the damage later than the release could follow.
       simulation.getArchives().setDelay(clusterId, Duration.ofMillis(700));
@@ -80,11 +80,16 @@ record LastCopyFaults(Simulation simulation, Duration timeout) {
     for (int clusterId : simulation.getNewestLedger().getTopology().clusterIds()) {
       simulation.getArchives().setDelay(clusterId, Duration.ZERO);
       // A restart drops the entries that are still in memory.
-      for (SimulatedReplica voter : simulation.getVoters(clusterId)) {
+      for (SimulatedReplica voter : listRunningVoters(clusterId)) {
         voter.kill();
         voter.start();
       }
     }
+  }
+
+  /** Omits the twins that have been stopped. */
+  private List<SimulatedReplica> listRunningVoters(int clusterId) {
+    return simulation.getVoters(clusterId).stream().filter(SimulatedReplica::isRunning).toList();
   }
 
   private static void damageFirstSegment(SimulatedDisk disk) {
