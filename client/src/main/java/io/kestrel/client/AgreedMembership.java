@@ -21,4 +21,13 @@ public record AgreedMembership(
     Configuration source,
     int storingVoterCount,
     long chainTimeMillis,
-    long networkTimeMillis) {}
+    long networkTimeMillis) {
+  /**
+   * Returns whether {@code view} confirms the history that the removed {@code memberName} may hold.
+   */
+  public static boolean confirmsHistory(Membership view, String memberName) {
+    return view.getStoresHistory()
+        || (view.getAwaitedMembersCount() > 0
+            && !view.getAwaitedMembersList().contains(memberName));
+  }
+}

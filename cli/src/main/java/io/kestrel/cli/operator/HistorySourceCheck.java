@@ -1,5 +1,6 @@
 package io.kestrel.cli.operator;
 
+import io.kestrel.client.AgreedMembership;
 import io.kestrel.client.OperatorClient;
 import io.kestrel.client.Verified;
 import io.kestrel.client.admin.MembershipViews;
@@ -63,7 +64,7 @@ final class HistorySourceCheck {
                     .thenApply(
                         answer ->
                             answer.source().clusterId() == clusterId
-                                && MembershipViews.confirmsHistory(answer.view(), name)
+                                && AgreedMembership.confirmsHistory(answer.view(), name)
                                 && answer.view().getLedgerSize() >= membership.getLedgerSize()))) {
       throw new CommandFailure(
           "%s no longer votes, but may hold the last copies of some entries: fewer than f + 1 voters of %s confirm that they store the whole history. Keep its disk, and repeat the command after their backfill."

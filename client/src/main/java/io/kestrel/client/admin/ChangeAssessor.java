@@ -154,7 +154,7 @@ public final class ChangeAssessor {
           "%s no longer votes. Keep its disk: only the voters of %s can confirm that they store its history."
               .formatted(name, cluster.getName()));
     }
-    if (!MembershipViews.confirmsHistory(membership.view(), name)) {
+    if (!AgreedMembership.confirmsHistory(membership.view(), name)) {
       return new ChangeProgress(
           State.WAITING,
           "%s no longer votes. Keep it running, and keep its disk: %d voter(s) confirm that they store the whole history, expected %d. They wait for a new voter's backfill, or read their disks back; `kestrel archive status` shows the read-back of an archive."

@@ -53,13 +53,4 @@ public final class MembershipViews {
   public static Member decodeMember(MemberStatus status) {
     return ByteReader.decode(status.getMember().toByteArray(), Member::decode);
   }
-
-  /**
-   * Returns whether {@code view} confirms the history that the removed {@code memberName} may hold.
-   */
-  public static boolean confirmsHistory(Membership view, String memberName) {
-    return view.getStoresHistory()
-        || (view.getAwaitedMembersCount() > 0
-            && !view.getAwaitedMembersList().contains(memberName));
-  }
 }

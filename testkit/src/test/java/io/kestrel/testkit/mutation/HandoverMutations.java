@@ -15,7 +15,7 @@ final class HandoverMutations {
         new Mutation(
             "silence releases a disk",
             "client.admin.ChangeAssessor",
-            "!MembershipViews.confirmsHistory(membership.view(), name)",
+            "!AgreedMembership.confirmsHistory(membership.view(), name)",
             "false",
             CAMPAIGN,
             TOO_FEW_COPIES),

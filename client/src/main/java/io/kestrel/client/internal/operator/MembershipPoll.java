@@ -1,7 +1,6 @@
 package io.kestrel.client.internal.operator;
 
 import io.kestrel.client.AgreedMembership;
-import io.kestrel.client.admin.MembershipViews;
 import io.kestrel.client.internal.ConnectionCore;
 import io.kestrel.client.internal.session.CallContext;
 import io.kestrel.client.internal.session.ClusterSession;
@@ -138,7 +137,7 @@ public final class MembershipPoll {
       views.stream()
           .flatMap(view -> view.getAwaitedMembersList().stream())
           .distinct()
-          .filter(name -> !isAffirmed(views, view -> MembershipViews.confirmsHistory(view, name)))
+          .filter(name -> !isAffirmed(views, view -> AgreedMembership.confirmsHistory(view, name)))
           .forEach(merged::addAwaitedMembers);
     }
     return new AgreedMembership(
