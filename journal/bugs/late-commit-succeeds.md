@@ -40,17 +40,23 @@ After a replica's start, an outage or a snapshot, requests with deadlines wait f
 - "Certain to fail" used the chain's lead, which can grow before the batch executes. It now uses only the bound of execution that never falls.
 - A restarted voter has no bound until a new batch is imported. After a change of leader, requests with deadlines therefore wait for that, and such a voter costs at most one view.
 
-The leader first judged a request by the current time, since a voter may not see it before the proposal. An independent, model-run test on real processes then had 1,776 of 1,799 timely commits refused, with no fault.
-They shared requests, in which one deadline after another was imminent. A leader now sends a deferred request to every voter, and both judge it by that time, so only the deadlines around that instant must pass.
-Voters remember that time outside the pool, or a bank could fill its quota and make them abstain.
+The leader first judged a request by the current time, which [failed timely commits](imminent-deadline-fails-timely-commits.md).
 
 `RequestDeadlines` decodes a request once, and a deferred request no longer counts as overdue.
 
-**Cost of the rule.** The last 100 ms before a deadline. About a round trip for requests with deadlines after each change of leader. A second signature for a bank that mixes payments and reservations.
+**Cost of the rule.** The last 100 ms before a deadline, and a wait for the transfers that share such a request. About a round trip for requests with deadlines after each change of leader. A second signature for a bank that mixes payments and reservations.
 A program of 0.4.0 still mixes them, so its payments are refused with a doubtful commit. While one region is down and another is fast, a replica that started since cannot tell the fast region from the slow one, and defers deadlines between the two times.
 If only some voters started since, they can replace each other's leaders while such a request is in the pool.
 
-**What the rule assumes.** A majority of the regions dates its batches correctly. If the leaders of a majority all lie, they can date them up to 10 s early, which voters allow for the skew of clocks.
-The home's voters then see what they would see if their own clocks were 10 s fast, and in that case a commit must succeed. So no rule separates the two. A network that runs rules 4 has only the leader's check, since leaders of 0.4.0 defer nothing.
+**Open: lying leaders in half of the regions.** Voters accept a timestamp that is up to 10 s behind their clocks. If the leaders of at least half of the regions use that, the bound and the network time are early, and a commit is paid up to 10 s late. With two regions, one liar suffices.
+This page first argued that no rule can close that. An independent, model-run check rejected the argument, which holds only for the home's voters and today's headers. None of these was tried:
 
-**Tests.** `LateRequestTest`. Without the voters' check, `lateRequestFailsUnderALyingLeader` and `lateCommitFailsUnderALeaderThatBackdatesItsBatches` fail.
+| option | cost |
+| --- | --- |
+| A header has the signed clock readings of f + 1 voters | A new format, and signatures in every batch. |
+| Voters accept less backdating | Only shrinks the window, and costs views when clocks differ. |
+| The home also requires its own clocks to be before the deadline, unless they lead by over 10 s | A home that is 2 to 10 s fast then fails timely commits, which the manual rules out. |
+
+A network that runs rules 4 has only the leader's check, since leaders of 0.4.0 defer nothing.
+
+**Tests.** `LateRequestTest`. Without the voters' check, `lateRequestFailsUnderALyingLeader` and `lateCommitFailsUnderALeaderThatBackdatesItsBatches` fail. The two cases with lying leaders of the other regions are expected failures.

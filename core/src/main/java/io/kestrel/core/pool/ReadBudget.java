@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Bounds the reads that one bank's requests add to the checks of batches. A voter whose ID runs are
@@ -30,6 +31,7 @@ final class ReadBudget {
   private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Ledger ledger;
+  private final BooleanSupplier needsSlowVoter;
   private final Scheduler scheduler;
 
   /** Until when this replica, as the leader, proposes no old keys of a bank. */
@@ -38,7 +40,9 @@ final class ReadBudget {
   /** Until when a correct leader may have left out a bank's recorded keys or returns. */
   private final Map<Integer, Long> omissionEndNanosByBankId = new HashMap<>();
 
-  ReadBudget(Ledger ledger, Scheduler scheduler) {
+  /** The delay applies only while {@code needsSlowVoter} holds. */
+  ReadBudget(Ledger ledger, BooleanSupplier needsSlowVoter, Scheduler scheduler) {
+    this.needsSlowVoter = needsSlowVoter;
     this.ledger = ledger;
     this.scheduler = scheduler;
   }
@@ -158,6 +162,7 @@ final class ReadBudget {
   private boolean isDelayed(PendingRequest pending) {
     return countOldKeys(pending) > 0
         && delayEndNanosByBankId.getOrDefault(pending.getBankId(), Long.MIN_VALUE)
-            > scheduler.getMonotonicNanos();
+            > scheduler.getMonotonicNanos()
+        && needsSlowVoter.getAsBoolean();
   }
 }

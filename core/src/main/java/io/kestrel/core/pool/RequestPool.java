@@ -113,7 +113,8 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     this.capacity = new PoolCapacity(table, recentIds, overdueRequests, throttle);
     this.deadlineGate = new DeadlineGate(chains, executor, majorityClock, router, scheduler);
     this.majorityClock = majorityClock;
-    this.readBudget = new ReadBudget(executor.getLedger(), scheduler);
+    this.readBudget =
+        new ReadBudget(executor.getLedger(), availability::needsQueryingVoter, scheduler);
     checker.addListener(this::onChecked);
   }
 

@@ -183,4 +183,9 @@ public final class WriteAvailability {
         ? scheduler.getMonotonicNanos() - chain.getLink(height).getArrivalNanos()
         : 0;
   }
+
+  /** See {@link ClusterCoverage#needsQueryingVoter}. */
+  boolean needsQueryingVoter() {
+    return clusterCoverage.needsQueryingVoter();
+  }
 }

@@ -79,6 +79,10 @@ final class AttestationQueries {
     }
   }
 
+  boolean isQuerying(PublicKey peer) {
+    return queryingPeers.contains(peer);
+  }
+
   /** Returns whether {@code peer} can check a bank that moved here at {@code movedPosition}. */
   boolean canCheckBank(PublicKey peer, long movedPosition) {
     return !queryingPeers.contains(peer)

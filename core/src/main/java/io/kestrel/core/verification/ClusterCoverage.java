@@ -7,8 +7,10 @@ import io.kestrel.core.runtime.Environment;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Voter;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Tracks which voters have a gap in their ID index, from their queries for attestations. */
@@ -52,6 +54,24 @@ public final class ClusterCoverage {
     Configuration configuration = findConfiguration();
     return configuration != null
         && countCompletePeers(configuration, Long.MAX_VALUE) >= configuration.getWeakQuorumSize();
+  }
+
+  /**
+   * Returns whether each quorum has a voter that has just asked for attestations, as one does that
+   * waits for a block of a remote ID run.
+   */
+  public boolean needsQueryingVoter() {
+    Configuration configuration = findConfiguration();
+    if (configuration == null) {
+      return false;
+    }
+    Map<Boolean, Long> countsByQuerying =
+        configuration.voters().stream()
+            .map(Voter::getIdentityKey)
+            .filter(directory::isResponsive)
+            .collect(Collectors.partitioningBy(queries::isQuerying, Collectors.counting()));
+    return countsByQuerying.getOrDefault(true, 0L) > 0
+        && countsByQuerying.getOrDefault(false, 0L) < configuration.getQuorumSize();
   }
 
   AttestationQueries getQueries() {

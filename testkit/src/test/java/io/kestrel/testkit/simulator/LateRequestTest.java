@@ -27,11 +27,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Deadlines at a home with wrong clocks. The home coordinates, unless a test says otherwise. */
 class LateRequestTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final byte[] NO_REFERENCE = new byte[0];
+
+  private static final String EARLY_TIMESTAMPS =
+      "Voters accept an early timestamp; see journal/bugs/late-commit-succeeds.md.";
 
   enum Kind {
     COMMIT,
@@ -159,6 +163,33 @@ class LateRequestTest {
     skipDeferral(liar);
 
     assertFailsAfterResumption(commit);
+  }
+
+  @Test
+  @ExpectedToFail(value = EARLY_TIMESTAMPS, withExceptions = AssertionError.class)
+  void lateCommitFailsUnderTheLyingLeaderOfTheOnlyOtherRegion()
+      throws ReflectiveOperationException {
+    commitWhileOtherRegionsBackdate(2);
+  }
+
+  @Test
+  @ExpectedToFail(value = EARLY_TIMESTAMPS, withExceptions = AssertionError.class)
+  void lateCommitFailsUnderLyingLeadersOfBothOtherRegions() throws ReflectiveOperationException {
+    commitWhileOtherRegionsBackdate(3);
+  }
+
+  private void commitWhileOtherRegionsBackdate(int regionCount)
+      throws ReflectiveOperationException {
+    createRegions(regionCount);
+    startNetwork(0);
+    Instant deadline = getTimeIn(7_000);
+    TransferReceipt reservation = createReservation(deadline);
+    for (int clusterId = 1; clusterId < regionCount; clusterId++) {
+      backdateBatches(requireNonNull(simulation.findLeader(clusterId)), 4_000);
+    }
+    simulation.runFor(Duration.between(getTimeIn(0), deadline.plusMillis(500)));
+
+    assertNotPaid(getHomeBank().commitReservation(createId(), reservation, 1));
   }
 
   @ParameterizedTest
@@ -386,7 +417,7 @@ class LateRequestTest {
   private void createRegions(int regionCount) {
     int[] voterCounts = IntStream.generate(() -> 4).limit(regionCount).toArray();
     simulation = new Simulation(SimulationSettings.create(1, voterCounts));
-    payerId = regionCount == 1 ? getHomeBankId() + 1 : payerId;
+    payerId = regionCount < 3 ? getHomeBankId() + 1 : payerId;
   }
 
   private void startNetwork(long homeClockOffsetMillis) {

@@ -71,6 +71,28 @@ class ReadBudgetTest extends MembershipScenario {
   }
 
   @Test
+  void newPaymentsAmongOldRetriesDoNotWaitWhileEveryVoterHasTheRuns() {
+    startNetwork(4);
+    List<Transfer> payments = Stream.generate(this::createPayment).limit(960).toList();
+    submitInRequests(payments);
+    simulation.runFor(LONG_OUTAGE);
+    simulation.getBanks().stopTraffic();
+    FrameClient client =
+        new FrameClient(simulation, getLeader(FRANKFURT)).authenticateBank(BANK_ID);
+    long expectedSize = simulation.getNewestLedger().getSize();
+
+    for (int count = 0; count < 4; count++) {
+      List<Transfer> transfers = new ArrayList<>(payments);
+      transfers.add(createPayment());
+      client.submit(BANK_ID, transfers);
+      expectedSize++;
+    }
+    simulation.runFor(Duration.ofMillis(500));
+
+    assertThat(simulation.getNewestLedger().getSize()).isGreaterThanOrEqualTo(expectedSize);
+  }
+
+  @Test
   void returnsBeyondTheBudgetWaitForLaterBatchesAndReplaceNoLeader() {
     startNetwork(4);
     simulation.getBanks().stopTraffic();
