@@ -15,7 +15,7 @@
 | A `--batch` of 0.3.0 ends with "invalid reply" after the migration. | That program cannot decode the migration's entry in its feed. It sends nothing. |
 | A total of `1.25050E+03` is a wrong sum. | Fixed earlier. |
 | A file on a stale ledger says that the bank is not migrated. | It now names the staleness. |
-| A commit's camt entry lacks `ALTERNATE_ID`, and shows a false UETR for 1 in 64 reservations with only a `TxId`. | Open. A commit's entry has only its reservation's ID, so each would need a further read. |
+| A commit's camt entry lacks `ALTERNATE_ID`, and shows a false UETR for 1 in 64 reservations with only a `TxId`. | Open. A commit's entry has only its reservation's ID, so each would need a further read. `Iso20022Test.notificationOfACommitShowsBothKeysOfItsReservation` is expected to fail. |
 | A JSON batch is one call, so one sent key delays the refusal of the others. | Open. It delays an answer, and changes none. |
 | A group file of 0.4.0 with one bank's signatures under two keys; three returns that ended with an exception. | Not examined. |
 

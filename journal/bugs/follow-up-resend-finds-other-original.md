@@ -14,10 +14,10 @@
 A first search of each possible bank ID missed later payments and high IDs, and its reads starved a gateway. The replicas now answer `NextIncomingPayment`: the next payer with a payment to this bank under a key.
 
 - A UETR or a position that names one payment from before the directory's last change decides. So do the details of a match.
-- A `TxId` alone is `PDNG` if another bank's such payment has an equal transaction, or the binding of that agent and `TxId`, which is each binding's alternate ID.
+- A `TxId` alone is `PDNG` if another bank's such payment has an equal transaction, or the binding of that agent and `TxId`, which is each binding's alternate ID. Without that binding, so is a pacs.002 if such a reservation was answered, and the directory changed after its own was made.
 
-**What remains.** A pacs.002 that only 0.4.0 executed, and that is resent by `TxId` alone with a new `MsgId` after the move, equals a first answer to the new bank. Nothing in the ledger names its agent.
+**What remains.** A pacs.002 that only 0.4.0 executed, and that is resent by `TxId` alone with a new `MsgId` after the move, can still end a reservation that the new bank made after the directory's last change. It equals a first answer to that, and nothing in the ledger names its agent. Holding all such answers would stop banks whose `TxId`s are counters.
 
 **Cost.** One more entry and one more round of ordering for each transaction of a pacs.004 or pacs.002. One by `TxId` alone, a refused one and a failed match take at least one more read, and are `PDNG` until f + 1 voters of the home have this release.
 
-**Test.** `Iso20022Test.repeatedFollowUpsKeepTheirOriginalsAfterTheBicMoves`, `unboundReturnActsOnNoLaterPaymentOfTheBicsNewBank` and `rewordedFollowUpsActOnNoOtherBanksPaymentAfterTheBicMoves`.
+**Test.** `Iso20022Test.repeatedFollowUpsKeepTheirOriginalsAfterTheBicMoves`, `unboundAnswerCommitsNoOtherBanksReservationAfterTheBicMoves`, `unboundReturnActsOnNoLaterPaymentOfTheBicsNewBank` and `rewordedFollowUpsActOnNoOtherBanksPaymentAfterTheBicMoves`.

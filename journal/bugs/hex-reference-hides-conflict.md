@@ -8,7 +8,7 @@
 
 **Fix.** The exemption applies only to a recorded entry of a bank that has history, in Java and TypeScript.
 
-**What remains.** For such a bank it also covers later entries, since a submission does not read the migration's position.
+**What remains.** For such a bank it also covers later entries, since a submission does not read the migration's position. `BankMigrationTest.comparesAHexadecimalReferenceThatFollowsTheMigration` is expected to fail.
 
 **Cost.** None.
 

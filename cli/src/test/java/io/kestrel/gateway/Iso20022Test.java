@@ -517,6 +517,35 @@ class Iso20022Test {
         .contains("ALTERNATE_ID");
   }
 
+  /** The commit has no binding and another ID, like that of release 0.4.0 for another MsgId. */
+  @Test
+  void unboundAnswerCommitsNoOtherBanksReservationAfterTheBicMoves() throws IOException {
+    network.executeCommand(List.of(createEntry(4, "UUUUDEF0", 400L)));
+    String payment =
+        addTransactionId(createMessage("pacs008", UUID.randomUUID()), "ANSWERED")
+            .replaceAll("<UETR>.*", "");
+    String position =
+        listValues(
+                assertFile(4, payment.replace("AAAA", "UUUU"), 0, "ACSP", "--reserve-for=1h"),
+                "ClrSysRef")
+            .getFirst();
+    assertFile(1, payment, 0, "ACSP", "--reserve-for=1h");
+    assertThat(network.runAsBank(2, "reservation", "commit", position).exitCode()).isZero();
+    network.executeCommand(
+        List.of(
+            createEntry(4, "VVVVDEF0", 400L),
+            createEntry(1, "AAAADEF0 USABA:011104238 UUUUDEF0", 100L, 101L)));
+
+    assertFile(
+        2,
+        createMessage("pacs002", UUID.randomUUID())
+            .replaceAll("<OrgnlTxId>.*", "<OrgnlTxId>ANSWERED</OrgnlTxId>")
+            .replace("AAAA", "UUUU"),
+        1,
+        "PDNG RC01");
+    assertFile(1, payment, 0, "ACSP", "--reserve-for=1h");
+  }
+
   @Test
   void answerToAConflictEndsNoOtherReservation() throws IOException {
     UUID id = UUID.randomUUID();

@@ -90,9 +90,9 @@ record OriginalResolver(
         FollowUpBindings.deriveAgentKey(
             followUp, requireNonNull(followUp.ids().findTransactionKey()));
     for (TransferReceipt other : incoming.listEarlierPayments(followUp.ids(), Entry.NO_POSITION)) {
-      Integer bankId = other.getEntry().getPayerBankId();
+      int bankId = other.getEntry().getPayerBankId();
       if ((current == null || bankId != current.getEntry().getPayerBankId())
-          && (isExecuted(other) || bankId.equals(bindings.findPayerBankId(agentKey)))) {
+          && (isExecuted(other) || mayHaveNamedPayment(agentKey, other, current))) {
         throw new RefusalException(
             State.UNRESOLVED,
             "RC01",
@@ -106,6 +106,23 @@ record OriginalResolver(
                             .formatted(current.getPosition())));
       }
     }
+  }
+
+  /**
+   * The ID of a pacs.002 depends on its MsgId, so without a binding any answer to {@code other} may
+   * be this one. That counts only across a change of the directory during {@code current}, since
+   * banks often have equal TxIds.
+   */
+  private boolean mayHaveNamedPayment(
+      UUID agentKey, TransferReceipt other, @Nullable TransferReceipt current) {
+    Integer boundBankId = bindings.findPayerBankId(agentKey);
+    if (boundBankId != null) {
+      return boundBankId == other.getEntry().getPayerBankId();
+    }
+    return followUp.returnedAmount() == null
+        && current != null
+        && incoming.router().hasChangedSince(current.getPosition())
+        && incoming.readLatestEntry(other).getTransfer().getKind().isSubmittedByPayee();
   }
 
   private TransferReceipt getOriginalOfBank(int payerBankId) {

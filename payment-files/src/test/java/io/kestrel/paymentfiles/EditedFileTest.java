@@ -138,6 +138,16 @@ class EditedFileTest extends FileScenario {
   }
 
   @Test
+  void staleLedgerDoesNotShowThatTheBankIsUnmigrated() {
+    nextClient.isStale = true;
+    nextClient.lacksMigration = true;
+
+    assertThatThrownBy(() -> submitRows("1,,Anna"))
+        .hasMessageContaining("stale")
+        .hasMessageNotContaining("not migrated");
+  }
+
+  @Test
   void reportsItsOwnLatePaymentAsSettled() {
     nextClient.delaysRequests = true;
     nextClient.callListener = _ -> ledger.deliverDelayedRequest(new Random(1));

@@ -80,6 +80,9 @@ final class SimulatedLedger {
 
     boolean isStale;
 
+    /** Whether a stale ledger precedes the migration. */
+    boolean lacksMigration;
+
     /** Whether an earlier request of this client may still be recorded. */
     boolean hasOpenSubmission;
 
@@ -101,7 +104,10 @@ final class SimulatedLedger {
       }
       startRead();
       return new BankStatus(
-          entries.size(), isStale ? "it is stale" : null, migrationPosition, keyPolicy);
+          entries.size(),
+          isStale ? "it is stale" : null,
+          lacksMigration ? OptionalLong.empty() : migrationPosition,
+          keyPolicy);
     }
 
     @Override
