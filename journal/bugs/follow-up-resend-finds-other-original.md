@@ -13,8 +13,10 @@
 **Second fix.** A message of 0.4.0 has no binding, and a resend with a new `MsgId` or fewer identifiers has another key. An independent, model-run test of the clients showed the second case, and a match that was `NOOR` after the move.
 A first search of each possible bank ID missed later payments and high IDs, and its reads starved a gateway. The replicas now answer `NextIncomingPayment`: the next payer with a payment to this bank under a key.
 
-- A UETR or a position that names one payment from before the directory's last change decides. So do the details of a match.
+- A UETR that names one payment from before the directory's last change decides, and is bound too. So does a position in a resend, and a match whose details and agents have the entry's hashes.
 - A `TxId` alone is `PDNG` if another bank's such payment has an equal transaction, or the binding of that agent and `TxId`, which is each binding's alternate ID. Without that binding, so is a pacs.002 if such a reservation was answered, and the directory changed after its own was made.
+
+A further such test showed that any change of the directory let a wrong position or agent pass, and held a return because another bank's equal `TxId` had one. An execution now counts only if no agent that its payer still has was bound before it (`unrelatedChangeOfTheDirectoryAltersNoFollowUp`, `answerByUetrAfterTheBicMovesBindsItsAgent`).
 
 **What remains.** A pacs.002 that only 0.4.0 executed, and that is resent by `TxId` alone with a new `MsgId` after the move, can still end a reservation that the new bank made after the directory's last change. It equals a first answer to that, and nothing in the ledger names its agent. Holding all such answers would stop banks whose `TxId`s are counters.
 

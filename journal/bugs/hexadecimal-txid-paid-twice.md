@@ -13,6 +13,8 @@
 **Under `--uetr-only`** no key records a `TxId`, so its digits were paid again as `transfer_id`. Such a transaction now first records a marker, unless the digits are its own UETR. An unrecorded UUID without hyphens that has a marker is an error in the gateway and the command line.
 The marker is no key of a payment, so the bank can reuse the `TxId`. It costs one entry and one round for such a transaction, and one read for such an ID. What 0.4.0 paid under that policy left no trace of its `TxId`, and the SDK gets only the `TxId`'s hash.
 
+A marker without a receipt first made its payment unknown, as an independent, model-run test showed. The call now ends with the marker's refusal (`suspendedBankGetsARefusalForAHexadecimalTxId`).
+
 **The SDK and pacs.028** did not link a `TxId` to what 0.4.0 paid under its digits, as an independent, model-run test of the clients showed. A pacs.028 now does. The SDK cannot, since it gets only the hash, so `kestrel bank migrate` links every such payment of the feed, in lower and in upper case.
 
 **Test.** `UetrOnlyResendTest.doesNotPayAHexadecimalTxIdAgainAsTransferId`, `Iso20022Test.findsAHexadecimalTxIdThatTheFourthReleasePaidAsAnId`, `HistoryLinkerTest`, and `PaymentIdentityTest.paysAHexadecimalTxIdOnceInEitherOrder`, `findsAnAlternateIdWithoutItsHyphens` and `answersNothingByTxIdForABankThatKeysOnUetrs`, in the gateway's tests.

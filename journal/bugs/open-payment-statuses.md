@@ -6,7 +6,7 @@
 
 **Cause.** Only the file layer compared the exact hash, since nothing told it from the hash of fractions. No hash covered `InstdAgt`, and the directory has no history.
 
-**Fix.** A transaction's file hash starts with a marker, and has 12 bits of a hash of the payee's agent. `PaymentContent` and `content.ts` compare the exact hash for every interface. An unlisted agent keeps a payment's outcome only if it is the recorded one.
+**Fix.** A transaction's file hash starts with a marker, and has 12 bits of a hash of both sides' agents. `PaymentContent` and `content.ts` compare the exact hash for every interface. An unlisted agent keeps a payment's outcome only if it is the recorded one.
 
 **What remains.** An entry of 0.4.0 has neither hash.
 

@@ -10,6 +10,8 @@
 
 **Second fix.** Other labels, such as `Gesamtbetrag`, and wrong sums were still paid, and a row of a batch with empty accounts was still dropped. `TotalsDetector` now compares a row's shape and amount with the rows above, in any language. An equal sum alone is too weak, since 10, 20 and 30 are a common file: it counts only if it is several times the amounts' common divisor.
 
-**Cost.** A payment that resembles a total needs `--control-total`. A total under an unknown label is still paid if its row has the shape of the others, and its sum is as likely as a payment's, or over 2% wrong.
+An independent, model-run test of that fix found that it rejected the repeats of ordinary paid files, and paid `Total EUR` after one payment in that currency. The errors now spare a recorded row, and the bounds are tighter (`EditedFileTest.repeatsAPaidFileWhoseRowResemblesATotal`).
+
+**Cost.** A payment that resembles a total needs `--control-total`. A total under an unknown label is still paid if its row has the shape of the others, and its sum is as likely as a payment's, or over 1% wrong.
 
 **Test.** `CsvReaderTest.rejectsRowThatMayBeDroppedOrMisread` and `rejectsTotalsWithAccountsInABatch`, `rejectsAPossibleTotalWithAccountsUnderAnyLabel` and `rejectsARowWhoseEmptyAccountsMayRepeatThoseAbove`.

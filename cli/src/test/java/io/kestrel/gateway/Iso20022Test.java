@@ -329,10 +329,11 @@ class Iso20022Test {
     String order = orderByUetr.replaceAll("<OrgnlUETR>.*", "<OrgnlTxId>LATER</OrgnlTxId>");
 
     assertFile(2, order, 1, "PDNG RC01");
-    assertThat(assertFile(2, orderByUetr, 0, "ACSC")).contains("already_settled");
+
     assertFile(1, payment.replaceAll("<UETR>.*", ""), 0, "ACSC");
     assertFile(2, order, 1, "PDNG RC01");
     assertFile(2, order.replace("RETURN-1", "RETURN-2"), 0, "ACSC");
+    assertThat(assertFile(2, orderByUetr, 0, "ACSC")).contains("already_settled");
   }
 
   @Test
@@ -544,6 +545,66 @@ class Iso20022Test {
         1,
         "PDNG RC01");
     assertFile(1, payment, 0, "ACSP", "--reserve-for=1h");
+  }
+
+  @Test
+  void unrelatedChangeOfTheDirectoryAltersNoFollowUp() throws IOException {
+    network.executeCommand(List.of(createEntry(4, "WWWWDEF0", 400L)));
+    String payment =
+        addTransactionId(createMessage("pacs008", UUID.randomUUID()), "EQUAL")
+            .replaceAll("<UETR>.*", "");
+    String position = listValues(assertFile(1, payment, 0, "ACSC"), "ClrSysRef").getFirst();
+    assertFile(4, payment.replace("AAAA", "WWWW"), 0, "ACSC");
+    network.executeCommand(List.of(createEntry(4, "WWWWDEF0 XXXXDEF0", 400L)));
+    String order =
+        createMessage("pacs004", UUID.randomUUID())
+            .replaceAll("<OrgnlUETR>.*", "<OrgnlTxId>EQUAL</OrgnlTxId>");
+    String otherOrder = order.replace("AAAA", "WWWW");
+
+    assertFile(
+        2,
+        otherOrder.replaceAll("<OrgnlTxId>.*", "<OrgnlClrSysRef>" + position + "</OrgnlClrSysRef>"),
+        1,
+        "RJCT RC01");
+    String agent = "<FinInstnId><BICFI>CCCCDEF0</BICFI></FinInstnId>";
+    assertFile(
+        2,
+        payment.replace("<Dbtr>", "<InstgAgt>" + agent + "</InstgAgt><Dbtr>"),
+        1,
+        "PDNG NOOR",
+        "--match");
+    assertFile(
+        2,
+        payment.replace("<Dbtr>", "<InstdAgt>" + agent + "</InstdAgt><Dbtr>"),
+        1,
+        "RJCT RC01",
+        "--match");
+    assertFile(2, order, 0, "ACSC");
+    assertThat(assertFile(2, otherOrder, 0, "ACSC")).doesNotContain("already_settled");
+  }
+
+  @Test
+  void answerByUetrAfterTheBicMovesBindsItsAgent() throws IOException {
+    network.executeCommand(List.of(createEntry(4, "YYYYDEF0", 400L)));
+    UUID uetr = UUID.randomUUID();
+    String payment = addTransactionId(createMessage("pacs008", uetr), "BY-UETR");
+    assertFile(4, payment.replace("AAAA", "YYYY"), 0, "ACSP", "--reserve-for=1h");
+    network.executeCommand(
+        List.of(
+            createEntry(4, "YYYYDEF1", 400L),
+            createEntry(1, "AAAADEF0 USABA:011104238 YYYYDEF0", 100L, 101L)));
+    String answer = createMessage("pacs002", uetr).replace("AAAA", "YYYY");
+    assertFile(
+        2, answer.replaceAll("<OrgnlTxId>.*", "<OrgnlUETR>" + uetr + "</OrgnlUETR>"), 0, "ACSC");
+    assertFile(1, payment.replaceAll("<UETR>.*", ""), 0, "ACSP", "--reserve-for=1h");
+
+    assertFile(
+        2,
+        answer
+            .replaceAll("<OrgnlTxId>.*", "<OrgnlTxId>BY-UETR</OrgnlTxId>")
+            .replace("<MsgId>", "<MsgId>NEW-"),
+        1,
+        "PDNG RC01");
   }
 
   @Test

@@ -171,6 +171,19 @@ class UetrOnlyResendTest {
   }
 
   @Test
+  void suspendedBankGetsARefusalForAHexadecimalTxId() {
+    network.runApprovedCommand("bank", "suspend", 1);
+    try {
+      assertCommand(
+          SUBMIT + " --id " + UUID.randomUUID() + " --tx-id " + "4e".repeat(16),
+          1,
+          "Refused (bank_suspended)");
+    } finally {
+      network.runApprovedCommand("bank", "resume", 1);
+    }
+  }
+
+  @Test
   void cancelledUetrDoesNotHideTheOldPayment() {
     String cancellation = "transfer cancel --id " + UUID.randomUUID();
     assertCommand(cancellation, 0, "Cancelled");

@@ -89,6 +89,14 @@ public final class BankCall implements AutoCloseable {
     }
   }
 
+  /**
+   * Ends a call that has submitted none of its keys. The outcome is {@code refusal}, or unknown if
+   * another submission of a key may be recorded.
+   */
+  public CompletableFuture<Outcome> refuseUnsent(Outcome.Refused refusal) {
+    return reportRecorded(refusal);
+  }
+
   /** Ends the call with the outcome that a look-up of its key has proved. */
   CompletableFuture<Outcome> reportRecorded(Outcome outcome) {
     call.endUnsent(outcome);

@@ -57,7 +57,7 @@ public final class HexadecimalTxIds {
                         .withDerivedId(true))
             .map(submit)
             .toList();
-    return awaitFinalOutcomes(outcomes);
+    return findOpenOutcome(outcomes) == null;
   }
 
   /**
@@ -81,17 +81,18 @@ public final class HexadecimalTxIds {
         : Transfer.createCancellation(deriveMarkerKey(uuid), null);
   }
 
-  /** Blocks, and returns false if one of {@code cancellations} has no final outcome. */
-  public static boolean recordCancellations(
+  /** Blocks, and returns the first outcome of {@code cancellations} that is not final, or null. */
+  public static @Nullable Outcome recordCancellations(
       Stream<Transfer> cancellations, Function<Transfer, CompletableFuture<Outcome>> submit) {
-    return awaitFinalOutcomes(cancellations.distinct().map(submit).toList());
+    return findOpenOutcome(cancellations.distinct().map(submit).toList());
   }
 
-  private static boolean awaitFinalOutcomes(List<CompletableFuture<Outcome>> outcomes) {
+  private static @Nullable Outcome findOpenOutcome(List<CompletableFuture<Outcome>> outcomes) {
     return outcomes.stream()
         .map(CompletableFuture::join)
-        .allMatch(
-            outcome -> outcome instanceof Outcome.Saved || outcome instanceof Outcome.Conflict);
+        .filter(outcome -> outcome instanceof Outcome.Refused || outcome instanceof Outcome.Unknown)
+        .findFirst()
+        .orElse(null);
   }
 
   private static boolean isRecordedTogether(PaymentKeys keys, Map<UUID, TransferReceipt> entries) {

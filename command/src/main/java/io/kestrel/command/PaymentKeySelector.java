@@ -2,10 +2,12 @@ package io.kestrel.command;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.client.BankCall;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.BankIdentity;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
@@ -22,7 +24,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies a bank's key policy to users' identifiers, and cancels payments by them. Thread-safe. */
 public final class PaymentKeySelector {
-  private static final Outcome UNPREPARED_OUTCOME =
+  private static final Outcome.Refused UNMARKED_OUTCOME =
+      new Outcome.Refused(
+          ErrorCode.DEADLINE_EXCEEDED,
+          "not sent: a hexadecimal TxId needs an entry before its payment, and that has no"
+              + " receipt");
+
+  /** A link has a key of its payment, so no refusal can cover that. */
+  private static final Outcome UNLINKED_OUTCOME =
       new Outcome.Unknown(
           "a hexadecimal TxId needs an entry before its payment, and that has no receipt; repeat"
               + " the call with the same IDs");
@@ -68,15 +77,24 @@ public final class PaymentKeySelector {
       Function<Outcome, T> mapUnsent) {
     List<UUID> keys =
         identifiers.stream().flatMap(identifier -> identifier.keys().toList().stream()).toList();
-    return bank.beginCall(keys)
-        .runSteps(
-            client -> {
-              boolean isUetrOnly = isUetrOnly(client, identifiers);
-              return prepareTransactionIds(client, identifiers, isUetrOnly)
-                  ? submit.apply(selectClients(client, identifiers, isUetrOnly))
-                  : CompletableFuture.completedFuture(mapUnsent.apply(UNPREPARED_OUTCOME));
-            },
-            mapUnsent);
+    BankCall call = bank.beginCall(keys);
+    return call.runSteps(
+        client -> {
+          boolean isUetrOnly = isUetrOnly(client, identifiers);
+          if (isUetrOnly) {
+            rejectFormerTransactionIds(client, identifiers);
+            Outcome outcome = recordMarkers(client, identifiers);
+            if (outcome != null) {
+              return call.refuseUnsent(
+                      outcome instanceof Outcome.Refused refused ? refused : UNMARKED_OUTCOME)
+                  .thenApply(mapUnsent);
+            }
+          } else if (!linkTransactionIds(client, identifiers)) {
+            return CompletableFuture.completedFuture(mapUnsent.apply(UNLINKED_OUTCOME));
+          }
+          return submit.apply(selectClients(client, identifiers, isUetrOnly));
+        },
+        mapUnsent);
   }
 
   /**
@@ -102,16 +120,6 @@ public final class PaymentKeySelector {
             .toList();
     return !dependents.isEmpty()
         && readCoveringIdentity(client, dependents).keyPolicy() == KeyPolicy.UETR_ONLY;
-  }
-
-  /** Returns false if an entry of {@link HexadecimalTxIds} has no final outcome. */
-  private boolean prepareTransactionIds(
-      BankClient client, List<PaymentIdentifier> identifiers, boolean isUetrOnly) {
-    if (!isUetrOnly) {
-      return linkTransactionIds(client, identifiers);
-    }
-    rejectFormerTransactionIds(client, identifiers);
-    return recordMarkers(client, identifiers);
   }
 
   private static List<BankClient> selectClients(
@@ -157,7 +165,8 @@ public final class PaymentKeySelector {
     }
   }
 
-  private static boolean recordMarkers(BankClient client, List<PaymentIdentifier> identifiers) {
+  private static @Nullable Outcome recordMarkers(
+      BankClient client, List<PaymentIdentifier> identifiers) {
     Stream<Transfer> markers =
         identifiers.stream()
             .filter(PaymentIdentifier::hasTransactionId)

@@ -134,7 +134,7 @@ final class CsvReader {
             totals.validatePayment(
                 cells,
                 new BigDecimal(Amounts.format(row.transfer().amount(), row.transfer().currency())),
-                line);
+                row);
             return row;
           });
     }

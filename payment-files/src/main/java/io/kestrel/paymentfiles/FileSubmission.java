@@ -230,18 +230,23 @@ final class FileSubmission {
                         ? ids.transactionId()
                         : "")
             .toList();
-    boolean isRecorded =
-        status.keyPolicy() == KeyPolicy.UETR_ONLY
-            ? HexadecimalTxIds.recordCancellations(
-                IntStream.range(0, rows.size())
-                    .mapToObj(
-                        index ->
-                            HexadecimalTxIds.createMarker(
-                                rows.get(index).transfer().id(), transactionIds.get(index)))
-                    .flatMap(Stream::ofNullable),
-                bank::submit)
-            : HexadecimalTxIds.linkTransactionIds(transactionIds, bank::findEntries, bank::submit);
-    if (!isRecorded) {
+    if (status.keyPolicy() == KeyPolicy.UETR_ONLY) {
+      Outcome outcome =
+          HexadecimalTxIds.recordCancellations(
+              IntStream.range(0, rows.size())
+                  .mapToObj(
+                      index ->
+                          HexadecimalTxIds.createMarker(
+                              rows.get(index).transfer().id(), transactionIds.get(index)))
+                  .flatMap(Stream::ofNullable),
+              bank::submit);
+      if (outcome != null) {
+        throw new CommandFailure(
+            "the entry that must precede a hexadecimal TxId is "
+                + InstructionResult.describePending(outcome));
+      }
+    } else if (!HexadecimalTxIds.linkTransactionIds(
+        transactionIds, bank::findEntries, bank::submit)) {
       throw new CommandFailure(
           "a hexadecimal TxId needs an entry before its payment, and that has no receipt");
     }

@@ -34,19 +34,18 @@ record FileTag(@Nullable Hash detailsHash, long rowsHash, long variantHash) {
         ? new FileTag(row.hashDetails(), rowsHash, row.details().fractionsHash())
         : new FileTag(
             row.hashDetails(),
-            TransactionHashes.encodeUpperHalf(hashPayeeAgent(route), rowsHash, runNumber),
+            TransactionHashes.encodeUpperHalf(hashAgents(route), rowsHash, runNumber),
             row.details().exactHash());
   }
 
-  private static long hashPayeeAgent(Route route) {
-    return TransferIds.computeHash("agent", route.payee().formatAgentIds());
+  private static long hashAgents(Route route) {
+    return TransferIds.computeHash(
+        "agent", route.payer().formatAgentIds() + ";" + route.payee().formatAgentIds());
   }
 
-  /**
-   * Returns whether {@code recorded} shows that its message named the payee by other identifiers.
-   */
-  static boolean hasOtherPayeeAgent(Route route, Transfer recorded) {
-    return TransactionHashes.hasOtherAgent(recorded, hashPayeeAgent(route));
+  /** Returns whether {@code recorded} shows that its message named a bank by other identifiers. */
+  static boolean hasOtherAgents(Route route, Transfer recorded) {
+    return TransactionHashes.hasOtherAgent(recorded, hashAgents(route));
   }
 
   /** Returns null for a transfer that is not from a file. */

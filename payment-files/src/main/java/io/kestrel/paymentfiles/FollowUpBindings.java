@@ -21,6 +21,7 @@ import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,8 +53,29 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
    * Returns the key that all follow-ups with one payer's agent and {@code transactionKey} share.
    */
   static UUID deriveAgentKey(FollowUp followUp, UUID transactionKey) {
-    return PaymentKeys.deriveKey(
-        "follow-up-agent", followUp.route().payer().formatAgentIds() + ";" + transactionKey);
+    return deriveAgentKey(
+        StringUtils.substringBefore(followUp.route().payer().formatAgentIds(), ','),
+        transactionKey);
+  }
+
+  private static UUID deriveAgentKey(String agentId, UUID transactionKey) {
+    return PaymentKeys.deriveKey("follow-up-agent", agentId + ";" + transactionKey);
+  }
+
+  /**
+   * Returns whether one of a listed bank's agents was bound to it for {@code transactionKey} before
+   * {@code position}.
+   */
+  boolean hasListedBinding(int payerBankId, UUID transactionKey, long position) {
+    List<UUID> keys =
+        ledger.readDirectory(/* mustBeCurrent= */ false).listEntries().stream()
+            .filter(entry -> entry.bankId() == payerBankId)
+            .flatMap(entry -> entry.agents().stream())
+            .map(agent -> deriveAgentKey(agent.text(), transactionKey))
+            .toList();
+    return ledger.findEntries(keys).values().stream()
+        .anyMatch(
+            binding -> binding.getPosition() < position && parseBankId(binding) == payerBankId);
   }
 
   /** Returns the bank to which {@code key} is bound, or null. */
@@ -70,8 +92,9 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
 
   /**
    * Binds {@code key} to the payer of {@code original} unless it is bound, and returns its bank.
+   * With {@code isRouted}, the binding leaves only while the directory gives that payer.
    */
-  int bindKey(UUID key, FollowUp followUp, TransferReceipt original) {
+  int bindKey(UUID key, FollowUp followUp, TransferReceipt original, boolean isRouted) {
     int payerBankId = original.getEntry().getPayerBankId();
     Transfer payment = original.getTransfer();
     UUID transactionKey =
@@ -92,7 +115,9 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
     Outcome outcome =
         ledger
             .submitRouted(
-                binding, directory -> followUp.route().payer().mayBeBank(directory, payerBankId))
+                binding,
+                directory ->
+                    !isRouted || followUp.route().payer().mayBeBank(directory, payerBankId))
             .join();
     if (!SubmissionWindow.isFinal(outcome)) {
       throw new CommandFailure(InstructionResult.describePending(outcome));

@@ -18,6 +18,7 @@ import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.KeyPolicy;
+import io.kestrel.protocol.transfer.TransactionHashes;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -155,18 +156,27 @@ final class FollowUpProcessor {
     if (status.receipt() != null) {
       return status;
     }
-    // The details show which bank paid this message, also if its agents have moved since.
-    return incoming.listEarlierPayments(ids, Entry.NO_POSITION).stream()
-        .map(
-            payment ->
-                compareCredit(
-                    row,
-                    () ->
-                        incoming.getPaymentOfBank(
-                            ids, Entry.NO_POSITION, route, payment.getBankId())))
-        .filter(candidate -> candidate.receipt() != null)
-        .findFirst()
-        .orElse(status);
+    // The entry's hashes show which bank paid this message, also if its agents have moved since.
+    for (TransferReceipt payment : incoming.listEarlierPayments(ids, Entry.NO_POSITION)) {
+      if (FileTag.hasOtherAgents(route, incoming.readPayersEntry(payment).getTransfer())) {
+        continue;
+      }
+      TransactionStatus candidate =
+          compareCredit(
+              row,
+              () -> incoming.getPaymentOfBank(ids, Entry.NO_POSITION, route, payment.getBankId()));
+      if (candidate.receipt() != null) {
+        UUID fileHash = incoming.readPayersEntry(payment).getTransfer().fileHash();
+        return fileHash != null && TransactionHashes.hasMarker(fileHash)
+            ? candidate
+            : TransactionStatus.createUnrecorded(
+                State.UNRESOLVED,
+                "RC01",
+                "bank %d paid these identifiers and details at position=%d, but the directory now gives the message's agents other banks"
+                    .formatted(payment.getBankId(), payment.getPosition()));
+      }
+    }
+    return status;
   }
 
   private TransactionStatus compareCredit(

@@ -137,19 +137,20 @@ public final class InstructionSpool implements Closeable {
     }
   }
 
-  /**
-   * Notes the IllegalArgumentException of {@code check} as a {@link DeferredError}, or throws it.
-   */
+  /** Notes the IllegalArgumentException of {@code check} as a {@link DeferredError}. */
   void runCheckUnlessRecorded(Instruction row, Runnable check) {
     try {
       check.run();
     } catch (IllegalArgumentException exception) {
-      if (deferredErrors.size() == MAX_DEFERRED_ERROR_COUNT) {
-        throw exception;
-      }
-      deferredErrors.add(
-          new DeferredError(row.line(), row.listKeys(), String.valueOf(exception.getMessage())));
+      addDeferredError(row, String.valueOf(exception.getMessage()));
     }
+  }
+
+  void addDeferredError(Instruction row, String message) {
+    if (deferredErrors.size() == MAX_DEFERRED_ERROR_COUNT) {
+      throw createFailure(row.line(), message);
+    }
+    deferredErrors.add(new DeferredError(row.line(), row.listKeys(), message));
   }
 
   List<DeferredError> listDeferredErrors() {
@@ -220,7 +221,7 @@ public final class InstructionSpool implements Closeable {
     return new InputException(String.join("\n", errors));
   }
 
-  void addError(int line, @Nullable String message) {
+  private void addError(int line, @Nullable String message) {
     errors.add(formatError(line, message));
   }
 

@@ -15,10 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the original of one transaction of a pacs.004 or a pacs.002, whatever has happened to the
- * directory. A UETR or a position names one payment. A {@code TxId} needs the payer's bank too,
- * which is that of the transaction's {@link FollowUpBindings binding}, or else the directory's
- * unless an earlier transaction contradicts that. Calls block, and throw as those of {@link
- * IncomingPayments} do.
+ * directory. A UETR names one payment. A {@code TxId} needs the payer's bank too, which is that of
+ * the transaction's {@link FollowUpBindings binding}, or else the directory's unless an earlier
+ * transaction contradicts that. Calls block, and throw as those of {@link IncomingPayments} do.
  *
  * @param key that of the transaction's binding
  * @param idDeriver gives the ID of the transfer that executes the transaction for an original
@@ -39,13 +38,17 @@ record OriginalResolver(
     } catch (RefusalException refusal) {
       return findOriginalOfFormerBank(refusal);
     }
-    int payerBankId = payment.getEntry().getPayerBankId();
     if (isNamedByTxIdAlone() && !isRecorded(key) && !isExecuted(payment)) {
       rejectOtherBanks(payment);
     }
+    return bindPayment(payment, /* isRouted= */ true);
+  }
+
+  private TransferReceipt bindPayment(TransferReceipt payment, boolean isRouted) {
+    int payerBankId = payment.getEntry().getPayerBankId();
     int boundBankId;
     try {
-      boundBankId = bindings.bindKey(key, followUp, payment);
+      boundBankId = bindings.bindKey(key, followUp, payment, isRouted);
     } catch (CommandFailure failure) {
       // The resend of an executed transaction moves no money, so it needs no write.
       if (!isExecuted(payment)) {
@@ -73,9 +76,14 @@ record OriginalResolver(
     }
     TransferReceipt payment = getOriginalOfBank(payments.getFirst().getEntry().getPayerBankId());
     if (!isExecuted(payment)) {
+      // A wrong position names another payment, so it does not outweigh the payer's agent.
+      UUID uetr = followUp.ids().findUetr();
+      if (uetr == null || !incoming.hasKey(payment, uetr)) {
+        throw refusal;
+      }
       incoming.router().requireBank(followUp.route().payee(), incoming.bank().getBankId());
     }
-    return payment;
+    return bindPayment(payment, /* isRouted= */ false);
   }
 
   /**
@@ -92,7 +100,7 @@ record OriginalResolver(
     for (TransferReceipt other : incoming.listEarlierPayments(followUp.ids(), Entry.NO_POSITION)) {
       int bankId = other.getEntry().getPayerBankId();
       if ((current == null || bankId != current.getEntry().getPayerBankId())
-          && (isExecuted(other) || mayHaveNamedPayment(agentKey, other, current))) {
+          && (hasUnboundExecution(other) || mayHaveNamedPayment(agentKey, other, current))) {
         throw new RefusalException(
             State.UNRESOLVED,
             "RC01",
@@ -109,6 +117,22 @@ record OriginalResolver(
   }
 
   /**
+   * An execution under an agent that still names the payer of {@code other} is another transaction.
+   */
+  private boolean hasUnboundExecution(TransferReceipt other) {
+    UUID id = idDeriver.apply(other);
+    TransferReceipt execution = incoming.ledger().findEntries(List.of(id)).get(id);
+    return execution != null && !hasListedBinding(other, execution);
+  }
+
+  private boolean hasListedBinding(TransferReceipt original, TransferReceipt execution) {
+    return bindings.hasListedBinding(
+        original.getEntry().getPayerBankId(),
+        requireNonNull(followUp.ids().findTransactionKey()),
+        execution.getPosition());
+  }
+
+  /**
    * The ID of a pacs.002 depends on its MsgId, so without a binding any answer to {@code other} may
    * be this one. That counts only across a change of the directory during {@code current}, since
    * banks often have equal TxIds.
@@ -119,10 +143,13 @@ record OriginalResolver(
     if (boundBankId != null) {
       return boundBankId == other.getEntry().getPayerBankId();
     }
-    return followUp.returnedAmount() == null
-        && current != null
-        && incoming.router().hasChangedSince(current.getPosition())
-        && incoming.readLatestEntry(other).getTransfer().getKind().isSubmittedByPayee();
+    if (followUp.returnedAmount() != null
+        || current == null
+        || !incoming.router().hasChangedSince(current.getPosition())) {
+      return false;
+    }
+    TransferReceipt end = incoming.readLatestEntry(other);
+    return end.getTransfer().getKind().isSubmittedByPayee() && !hasListedBinding(other, end);
   }
 
   private TransferReceipt getOriginalOfBank(int payerBankId) {

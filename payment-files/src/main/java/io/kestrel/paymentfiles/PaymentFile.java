@@ -111,10 +111,10 @@ public final class PaymentFile implements Closeable {
   public void printTotals(OutputOptions output) {
     // Only the ledger can show that these errors do not apply.
     List<InstructionSpool.DeferredError> errors = spool.listDeferredErrors();
-    String error =
-        batch != null
-            ? batch.getTruncationError()
-            : errors.isEmpty() ? null : errors.getFirst().formatText();
+    String error = errors.isEmpty() ? null : errors.getFirst().formatText();
+    if (error == null && batch != null) {
+      error = batch.getTruncationError();
+    }
     if (error != null && !options.isMatch) {
       throw InstructionSpool.createInvalidInput(String.valueOf(options.file), error);
     }

@@ -135,7 +135,7 @@ final class RowRouter {
                 hasRecordedPayee
                     || (payee == null
                         ? hasHash
-                            && ((hasChanged && !FileTag.hasOtherPayeeAgent(route, transfer))
+                            && ((hasChanged && !FileTag.hasOtherAgents(route, transfer))
                                 || CreditTransferParser.isDetail(route.payee().getAgentElement()))
                         : mayHavePaidBank(recorded, payee.bankId(), listing));
             return mayBePayee && (hasHash || hasChanged)

@@ -32,13 +32,14 @@ final class TotalsDetector {
       Pattern.compile("(?i)(?<!\\p{L})" + TotalsRow.LABEL_WORD + "(?!\\p{L})");
 
   /** A sum of fewer common divisors, as 10 + 20, is a likely amount of the next payment too. */
-  private static final int MIN_DIVISOR_COUNT = 4;
+  private static final int MIN_DIVISOR_COUNT = 10;
 
   /** A total seldom has an ID in the form of the others. */
   private static final int MIN_DIVISOR_COUNT_WITH_ID = 100;
 
+  private static final BigDecimal LABELLED_ROW_TOLERANCE = new BigDecimal("0.45");
   private static final BigDecimal IRREGULAR_ROW_TOLERANCE = new BigDecimal("0.10");
-  private static final BigDecimal REGULAR_ROW_TOLERANCE = new BigDecimal("0.02");
+  private static final BigDecimal REGULAR_ROW_TOLERANCE = new BigDecimal("0.01");
 
   /** The most decimals of a currency. */
   private static final int SCALE = 4;
@@ -52,6 +53,10 @@ final class TotalsDetector {
           rowCount + 1,
           total.add(amount),
           divisor.gcd(amount.movePointRight(SCALE).toBigInteger()));
+    }
+
+    boolean isNear(BigDecimal amount, BigDecimal tolerance) {
+      return amount.subtract(total).abs().compareTo(total.multiply(tolerance)) <= 0;
     }
 
     boolean hasDivisorCount(int minCount) {
@@ -126,8 +131,11 @@ final class TotalsDetector {
 
   private Verdict classifyAmount(BigDecimal amount, Sum sum, Features features) {
     boolean isEqual = amount.compareTo(sum.total) == 0;
-    if (features.hasLabel
-        && (isEqual || (sum.rowCount > 1 && amount.add(amount).compareTo(sum.total) > 0))) {
+    boolean isTotal =
+        isEqual
+            ? features.hasLabel || (features.isIrregular && overallSum.rowCount > 1)
+            : features.hasLabel && sum.rowCount > 1 && sum.isNear(amount, LABELLED_ROW_TOLERANCE);
+    if (isTotal) {
       return Verdict.TOTAL;
     }
     // Without text, no row can have a label.
@@ -136,8 +144,7 @@ final class TotalsDetector {
     }
     boolean hasId = header.hasColumn(Column.ID) && !hasIdWithoutDigit;
     if (isEqual) {
-      return features.isIrregular
-              || sum.hasDivisorCount(hasId ? MIN_DIVISOR_COUNT_WITH_ID : MIN_DIVISOR_COUNT)
+      return sum.hasDivisorCount(hasId ? MIN_DIVISOR_COUNT_WITH_ID : MIN_DIVISOR_COUNT)
           ? Verdict.TOTAL
           : Verdict.PAYMENT;
     }
@@ -145,8 +152,6 @@ final class TotalsDetector {
         features.isIrregular
             ? IRREGULAR_ROW_TOLERANCE
             : hasId || sum.rowCount == 2 ? BigDecimal.ZERO : REGULAR_ROW_TOLERANCE;
-    return amount.subtract(sum.total).abs().compareTo(sum.total.multiply(tolerance)) <= 0
-        ? Verdict.TOTAL_IF_LAST
-        : Verdict.PAYMENT;
+    return sum.isNear(amount, tolerance) ? Verdict.TOTAL_IF_LAST : Verdict.PAYMENT;
   }
 }

@@ -37,7 +37,7 @@ final class TotalsRow {
   /** The error of the latest payment, which applies if no other follows, or null. */
   private @Nullable String lastPaymentError;
 
-  private int lastPaymentLine;
+  private @Nullable Instruction lastPayment;
   private BigDecimal previousAmount = BigDecimal.ZERO;
 
   TotalsRow(
@@ -94,8 +94,11 @@ final class TotalsRow {
     }
   }
 
-  /** Checks that a row with accounts and a currency has no second reading as a row of totals. */
-  void validatePayment(List<String> cells, BigDecimal amount, int line) {
+  /**
+   * Checks that a row with accounts and a currency has no second reading as a row of totals. One
+   * that is recorded moves no money, so most errors are deferred.
+   */
+  void validatePayment(List<String> cells, BigDecimal amount, Instruction row) {
     int skippedLine =
         followsUnlabelledTotal(header.getCell(cells, Column.CURRENCY)) ? unlabelledLine : 0;
     unlabelledLine = 0;
@@ -116,17 +119,18 @@ final class TotalsRow {
     if (verdict != TotalsDetector.Verdict.PAYMENT && !hasControlTotal) {
       String error = describeAmbiguity(cells, "pass the sum of all payments as --control-total");
       if (verdict == TotalsDetector.Verdict.TOTAL) {
-        throw new IllegalArgumentException(error);
+        spool.addDeferredError(row, error);
+      } else {
+        lastPaymentError = error;
+        lastPayment = row;
       }
-      lastPaymentError = error;
-      lastPaymentLine = line;
     }
   }
 
   /** Adds the error to the spool if the file's last payment may be a total with a wrong sum. */
   void checkLastPayment() {
-    if (lastPaymentError != null) {
-      spool.addError(lastPaymentLine, lastPaymentError);
+    if (lastPayment != null && lastPaymentError != null) {
+      spool.addDeferredError(lastPayment, lastPaymentError);
     }
   }
 

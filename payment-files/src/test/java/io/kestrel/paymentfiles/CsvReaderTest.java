@@ -282,6 +282,7 @@ class CsvReaderTest {
         "id,from,to,amount,currency/A1,1,3,10,EUR/A2,1,3,20,EUR/Gesamtbetrag,1,3,30,EUR/",
         "id,from,to,amount,currency/A1,1,3,10,EUR/A2,1,3,20,EUR/Razem,1,3,34,EUR/",
         "id,from,to,amount,currency/A1,1,3,10,EUR/Yhteensa,1,3,10,EUR/",
+        "name,from,to,amount,currency/Al,1,3,5,EUR/Bo,2,4,6,USD/Total EUR,1,3,5,EUR/",
         "id,from,to,amount,currency,name/A1,1,3,1250,EUR,Al/A2,1,3,12.5,EUR,Bo/A3,1,3,1262.5,EUR,Итого/",
         "name,from,to,amount,currency/Al,1,3,5,EUR/Bo,1,4,6,EUR/合計,1,4,11,EUR/",
         "name,from,to,amount,currency/Al,1,3,5,EUR/Bo,1,4,6,EUR/Übertrag,1,4,11,EUR/Cy,1,3,2,EUR/",
@@ -307,6 +308,9 @@ class CsvReaderTest {
         "id,from,to,amount,currency,name/A1,1,3,5,EUR,Al/A2,1,3,6,EUR,Bo/A3,1,3,11,EUR,Cy/",
         "id,from,to,amount,currency/A1,1,3,5,EUR/A2,1,3,5,EUR/RENT,1,3,5,EUR/",
         "name,from,to,amount,currency/Al,1,3,10,EUR/Bo,1,3,20,EUR/Cy,1,3,30,EUR/",
+        "name,from,to,amount,currency/Al,1,3,500,EUR/Bo,1,3,1500,EUR/Cy,1,3,2000,EUR/",
+        "name,from,to,amount,currency/Al,1,3,120,EUR/Bo,1,3,310,EUR/Total,1,3,900,EUR/",
+        "id,from,to,amount,currency/A1,1,3,120,EUR/A2,1,3,310,EUR/RENT,1,3,900,EUR/",
         "name,from,to,amount,currency,note/Al,1,3,5,EUR,a/Bo,1,3,6,EUR,b/Cy,1,3,7,EUR,/"
       })
   void acceptsAPaymentThatResemblesTheRowsAbove(String lines) throws IOException {
@@ -453,7 +457,12 @@ class CsvReaderTest {
     try (InstructionSpool spool = new InstructionSpool()) {
       new CsvReader(batchName == null ? null : new NamedBatch(batchName), null, hasControlTotal)
           .readInstructions(new RecordLimitInputStream(new ByteArrayInputStream(bytes)), spool);
-      return Spools.readTransfers(spool);
+      List<Transfer> transfers = Spools.readTransfers(spool);
+      // No row is recorded, so every deferred error applies.
+      if (!spool.listDeferredErrors().isEmpty()) {
+        throw new InputException(spool.listDeferredErrors().getFirst().formatText());
+      }
+      return transfers;
     }
   }
 }

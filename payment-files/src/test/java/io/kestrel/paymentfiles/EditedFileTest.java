@@ -148,6 +148,19 @@ class EditedFileTest extends FileScenario {
   }
 
   @Test
+  void repeatsAPaidFileWhoseRowResemblesATotal() {
+    String text = "from,to,amount,currency,name\n1,3,5,EUR,Al\n1,3,6,EUR,Bo\n1,3,11,EUR,Cy\n";
+    assertThatThrownBy(() -> submitFile("batch.csv", text, "--batch=payroll"))
+        .isInstanceOf(InputException.class)
+        .hasMessageContaining("may be a row of totals");
+    assertThat(ledger.listSenders()).isEmpty();
+    submitFile("batch.csv", text, "--batch=payroll", "--control-total=22");
+
+    assertThat(submitFile("batch.csv", text, "--batch=payroll"))
+        .isEqualTo("0 already_settled already_settled already_settled");
+  }
+
+  @Test
   void reportsItsOwnLatePaymentAsSettled() {
     nextClient.delaysRequests = true;
     nextClient.callListener = _ -> ledger.deliverDelayedRequest(new Random(1));

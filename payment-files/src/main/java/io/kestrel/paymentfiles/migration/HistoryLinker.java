@@ -31,7 +31,7 @@ public record HistoryLinker(
   public void linkEntries(List<TransferReceipt> entries) {
     List<Transfer> transfers = entries.stream().map(TransferReceipt::getTransfer).toList();
     if (!HexadecimalTxIds.linkTransactionIds(listHexadecimalIds(transfers), entryReader, submitter)
-        || !HexadecimalTxIds.recordCancellations(streamUetrLinks(transfers), submitter)) {
+        || HexadecimalTxIds.recordCancellations(streamUetrLinks(transfers), submitter) != null) {
       throw new CommandFailure(
           "a link to an earlier payment has no receipt; run the command again");
     }

@@ -4,9 +4,9 @@ import java.util.UUID;
 
 /**
  * The layout of the file hash of an ISO 20022 transaction. From the highest bit on, it has a marker
- * of 20 bits, 12 bits of a hash of the payee's agent, 16 bits of the hash of the message's IDs, the
- * run's number in 16 bits, and the exact hash of the details. CSV rows and transactions of release
- * 0.4.0 have no marker.
+ * of 20 bits, 12 bits of a hash of both sides' agents, 16 bits of the hash of the message's IDs,
+ * the run's number in 16 bits, and the exact hash of the details. CSV rows and transactions of
+ * release 0.4.0 have no marker.
  */
 public final class TransactionHashes {
   private static final long MARKER = 0x69736;
@@ -26,7 +26,7 @@ public final class TransactionHashes {
   }
 
   /** The lower half of any other file hash is 0 unless its details have a fraction. */
-  private static boolean hasMarker(UUID fileHash) {
+  public static boolean hasMarker(UUID fileHash) {
     return fileHash.getMostSignificantBits() >>> MARKER_SHIFT == MARKER
         && fileHash.getLeastSignificantBits() != 0;
   }
