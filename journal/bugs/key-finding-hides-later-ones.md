@@ -9,7 +9,7 @@
 **Fix.** The replay does not depend on keys. Findings on keys are therefore collected, and the audit goes on. It reports them with any other finding, or with the size up to which all else holds.
 
 **Second fix.** `backup verify`, `backup restore` and a recovery failed too, so such a ledger could not be restored. Their question is whether the copy is what the network committed. They now name a finding on keys in a warning, if f + 1 voters have certified or vouch for that entry.
-In an uncertified backup or among unproved entries it still fails, since a forger could replay a bank's signed request. `kestrel audit` also still fails: the ledger does break a promise.
+An uncertified backup still fails, and a recovery keeps no unproved entry then, since a forger could replay a bank's signed request. `kestrel audit` also still fails: the ledger does break a promise.
 
 **Cost.** None.
 

@@ -23,6 +23,7 @@ import java.util.stream.LongStream;
  * @param storedRuns the ID runs that have files
  * @param builtRuns also those that were merged
  * @param provedConfigurations where the verified configuration proofs end
+ * @param keyFindings those that a verification of a backup has passed; encoded only if there are any
  */
 record AuditState(
     Hash networkId,
@@ -35,7 +36,8 @@ record AuditState(
     long digestSeed,
     List<IdRun> storedRuns,
     List<IdRun> builtRuns,
-    List<Configuration> provedConfigurations)
+    List<Configuration> provedConfigurations,
+    List<Finding> keyFindings)
     implements Encodable {
   private static final int VERSION = 1;
 
@@ -49,6 +51,7 @@ record AuditState(
         new long[EntryKind.values().length],
         0,
         new SecureRandom().nextLong(),
+        List.of(),
         List.of(),
         List.of(),
         List.of());
@@ -68,7 +71,10 @@ record AuditState(
         reader.readLong(),
         reader.readList(maxCount, IdRun::decode),
         reader.readList(maxCount, IdRun::decode),
-        reader.readList(maxCount, Configuration::decode));
+        reader.readList(maxCount, Configuration::decode),
+        reader.getRemaining() == 0
+            ? List.of()
+            : reader.readList(maxCount, source -> new Finding(source.readLong(), source.readString(maxCount))));
   }
 
   /** Returns the position from which no stored run has the keys. */
@@ -101,5 +107,9 @@ record AuditState(
         .writeList(storedRuns)
         .writeList(builtRuns)
         .writeList(provedConfigurations);
+    if (!keyFindings.isEmpty()) {
+      writer.writeInt(keyFindings.size());
+      keyFindings.forEach(finding -> writer.writeLong(finding.position()).writeString(finding.reason()));
+    }
   }
 }

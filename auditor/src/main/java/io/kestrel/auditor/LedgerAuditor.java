@@ -88,6 +88,7 @@ final class LedgerAuditor implements AutoCloseable {
       throws IOException {
     this.directory = directory;
     previous = directory.readState(genesis.getNetworkId());
+    previous.keyFindings().forEach(keyFindings::addFinding);
     this.genesis = genesis;
     replayer =
         previous.replayerState().length == 0
@@ -150,7 +151,8 @@ final class LedgerAuditor implements AutoCloseable {
               previous.digestSeed(),
               runChecker.listStoredRuns(),
               runChecker.listBuiltRuns(),
-              provedConfigurations);
+              provedConfigurations,
+ keyFindings.listFindings());
         });
   }
 

@@ -15,6 +15,30 @@ import org.junit.jupiter.api.io.TempDir;
 /** The daily {@code backup verify} of a ledger that is longer than one ID run. */
 class IncrementalVerificationTest {
   @Test
+  void keepsAFindingInTheStateDirectory(@TempDir Path directory) throws IOException {
+    SampleLedger sample = new SampleLedger();
+    sample.addTransfers(50);
+    sample.addRequest(new long[] {7}, SampleLedger.TIMESTAMP_MILLIS);
+    while (sample.entries.size() < 280_000) {
+      sample.addTransfers(1000);
+    }
+    Path backup = directory.resolve("backup");
+    sample.writeBackup(backup, /* isCertified= */ true);
+    GenesisFile.write(directory.resolve("genesis.toml"), sample.genesis);
+    String genesis = "--genesis=" + directory.resolve("genesis.toml");
+    String state = "--state-directory=" + directory.resolve("state");
+
+    for (int run = 0; run < 2; run++) {
+      assertThat(CommandResult.runCommand("backup", "verify", backup, genesis, state).output())
+          .contains("The backup is valid", "position=51 has a finding");
+    }
+    CommandResult audit = CommandResult.runCommand("audit", "--data-directory", backup, genesis, state);
+
+    assertThat(audit.output()).contains("failed at position=51");
+    assertThat(audit.exitCode()).isEqualTo(1);
+  }
+
+  @Test
   void findsDamageInAFileThatAnEarlierRunHasAudited(@TempDir Path directory) throws IOException {
     SampleLedger sample = new SampleLedger();
     while (sample.entries.size() < 280_000) {

@@ -23,6 +23,7 @@ class RepeatedKeyBackupTest {
   void createLedger() throws IOException {
     backup = directory.resolve("backup");
     sample.addTransfers(50);
+    sample.writeBackup(directory.resolve("earlier"), /* isCertified= */ true);
     sample.addRequest(new long[] {7}, SampleLedger.TIMESTAMP_MILLIS);
     sample.addTransfers(5);
     GenesisFile.write(directory.resolve("genesis.toml"), sample.genesis);
@@ -49,6 +50,18 @@ class RepeatedKeyBackupTest {
       assertThat(result.exitCode()).as("%s", result).isEqualTo(1);
       assertThat(result.errorOutput()).contains("position=51");
     }
+  }
+
+  @Test
+  void keepsOnlyTheProvedEntriesIfAnUnprovedOneRepeatsAKey() throws IOException {
+    sample.writeBackup(backup, /* isCertified= */ false);
+
+    CommandResult result = runCommand("recover", "inspect", "--json", directory.resolve("earlier"), backup);
+
+    assertThat(result.output())
+        .as("%s", result)
+        .containsPattern("\"surviving_size\" ?: ?51\\b")
+        .containsPattern("(?s)\"loss_evidence\".*unproved position=51");
   }
 
   private List<CommandResult> runChecks() {

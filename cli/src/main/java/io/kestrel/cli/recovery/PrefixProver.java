@@ -348,7 +348,17 @@ final class PrefixProver {
         clusters.stream()
             .mapToLong(cluster -> computeVouchedSize(cluster, rows))
             .reduce(certifiedSize, Math::max);
-    requireProved(keyFindings, provedSize);
+    Snapshot proved = snapshotsBySize.get(provedSize);
+    List<String> lossEvidence = listLossEvidence(size);
+    String unprovedFinding = describeUnprovedFinding(keyFindings, provedSize);
+    if (unprovedFinding != null) {
+      if (proved == null) {
+        throw createSourceFailure(source.name(), new VerificationException(unprovedFinding));
+      }
+      last = proved;
+      lossEvidence.add(
+          "%s has entries up to size=%d, but its %s".formatted(source.name(), size, unprovedFinding));
+    }
     Map<Long, byte[]> receiptEntries = new HashMap<>();
     claimedEntriesByPosition.forEach(
         (position, claimed) -> receiptEntries.put(position, claimed.bytes().array()));
@@ -356,7 +366,7 @@ final class PrefixProver {
         rows,
         entries,
         last,
-        snapshotsBySize.get(provedSize),
+        proved,
         agreedSize,
         receipts,
         sources.stream()
@@ -364,22 +374,18 @@ final class PrefixProver {
             .map(RecoverySource::getName)
             .toList(),
         sources.stream().flatMap(each -> each.listDamagedFiles().stream()).toList(),
-        listLossEvidence(size),
-        keyFindings,
+        lossEvidence,
+        keyFindings.stream().filter(finding -> finding.position() < provedSize).toList(),
         new VoidEntries(source, receiptEntries));
   }
 
   /** An unproved entry with a repeated key may be a forger's replay of a bank's request. */
-  private void requireProved(List<Finding> keyFindings, long provedSize) {
-    for (Finding finding : keyFindings) {
-      if (finding.position() >= provedSize) {
-        throw createSourceFailure(
-            requireNonNull(longest).name(),
-            new VerificationException(
-                "audit failed at the unproved position=%d: %s"
-                    .formatted(finding.position(), finding.reason())));
-      }
-    }
+  private static @Nullable String describeUnprovedFinding(List<Finding> keyFindings, long provedSize) {
+    return keyFindings.stream()
+        .filter(finding -> finding.position() >= provedSize)
+        .map(finding -> "audit failed at the unproved position=%d: %s".formatted(finding.position(), finding.reason()))
+        .findFirst()
+        .orElse(null);
   }
 
   private void addCheckpoints(List<TreeHead> checkpoints, long size) {
