@@ -34,3 +34,8 @@ Independent, model-run tests suspected these. Those that were bugs have a file i
 | `receipt verify` with only the genesis accepts a forgery by over f keys of a lost region. | Its input is the genesis and the file, and the forger chooses the file. A true receipt from before the loss has the same form. Only later knowledge separates them, so with a profile a live region must confirm the receipt. |
 | Backups are not encrypted. | Encryption needs a key that outlives every machine. One beside the backup protects nothing, and a lost one destroys the last copy of the ledger. So a backup's files are readable by their owner alone, and it holds no private key. |
 | A snapshot of the volume keeps epoch keys. | A replica must read them after a power loss, so they are on its disk, and it cannot see a copy of that. |
+
+## Reproducers that follow the steps of 0.4.0
+
+Three reproducers pay after a recovery, and so need the new step `kestrel recover resume`. With only that step added, and the operator's profile for it, each passed once on real processes:
+`days-before-recovery-empty`, `group-file-unusable-after-recovery` and `recovered-prefix-paid-twice`. The other reproducers of recoveries and backups were not run again.
