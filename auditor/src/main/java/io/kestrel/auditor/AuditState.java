@@ -23,7 +23,8 @@ import java.util.stream.LongStream;
  * @param storedRuns the ID runs that have files
  * @param builtRuns also those that were merged
  * @param provedConfigurations where the verified configuration proofs end
- * @param keyFindings those that a verification of a backup has passed; encoded only if there are any
+ * @param keyFindings those that a verification of a backup has passed; encoded only if there are
+ *     any
  */
 record AuditState(
     Hash networkId,
@@ -74,7 +75,8 @@ record AuditState(
         reader.readList(maxCount, Configuration::decode),
         reader.getRemaining() == 0
             ? List.of()
-            : reader.readList(maxCount, source -> new Finding(source.readLong(), source.readString(maxCount))));
+            : reader.readList(
+                maxCount, source -> new Finding(source.readLong(), source.readString(maxCount))));
   }
 
   /** Returns the position from which no stored run has the keys. */
@@ -109,7 +111,8 @@ record AuditState(
         .writeList(provedConfigurations);
     if (!keyFindings.isEmpty()) {
       writer.writeInt(keyFindings.size());
-      keyFindings.forEach(finding -> writer.writeLong(finding.position()).writeString(finding.reason()));
+      keyFindings.forEach(
+          finding -> writer.writeLong(finding.position()).writeString(finding.reason()));
     }
   }
 }

@@ -152,7 +152,7 @@ final class LedgerAuditor implements AutoCloseable {
               runChecker.listStoredRuns(),
               runChecker.listBuiltRuns(),
               provedConfigurations,
- keyFindings.listFindings());
+              keyFindings.listFindings());
         });
   }
 

@@ -32,7 +32,8 @@ class IncrementalVerificationTest {
       assertThat(CommandResult.runCommand("backup", "verify", backup, genesis, state).output())
           .contains("The backup is valid", "position=51 has a finding");
     }
-    CommandResult audit = CommandResult.runCommand("audit", "--data-directory", backup, genesis, state);
+    CommandResult audit =
+        CommandResult.runCommand("audit", "--data-directory", backup, genesis, state);
 
     assertThat(audit.output()).contains("failed at position=51");
     assertThat(audit.exitCode()).isEqualTo(1);

@@ -56,7 +56,8 @@ class RepeatedKeyBackupTest {
   void keepsOnlyTheProvedEntriesIfAnUnprovedOneRepeatsAKey() throws IOException {
     sample.writeBackup(backup, /* isCertified= */ false);
 
-    CommandResult result = runCommand("recover", "inspect", "--json", directory.resolve("earlier"), backup);
+    CommandResult result =
+        runCommand("recover", "inspect", "--json", directory.resolve("earlier"), backup);
 
     assertThat(result.output())
         .as("%s", result)

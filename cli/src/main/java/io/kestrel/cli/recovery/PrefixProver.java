@@ -357,7 +357,8 @@ final class PrefixProver {
       }
       last = proved;
       lossEvidence.add(
-          "%s has entries up to size=%d, but its %s".formatted(source.name(), size, unprovedFinding));
+          "%s has entries up to size=%d, but its %s"
+              .formatted(source.name(), size, unprovedFinding));
     }
     Map<Long, byte[]> receiptEntries = new HashMap<>();
     claimedEntriesByPosition.forEach(
@@ -380,10 +381,14 @@ final class PrefixProver {
   }
 
   /** An unproved entry with a repeated key may be a forger's replay of a bank's request. */
-  private static @Nullable String describeUnprovedFinding(List<Finding> keyFindings, long provedSize) {
+  private static @Nullable String describeUnprovedFinding(
+      List<Finding> keyFindings, long provedSize) {
     return keyFindings.stream()
         .filter(finding -> finding.position() >= provedSize)
-        .map(finding -> "audit failed at the unproved position=%d: %s".formatted(finding.position(), finding.reason()))
+        .map(
+            finding ->
+                "audit failed at the unproved position=%d: %s"
+                    .formatted(finding.position(), finding.reason()))
         .findFirst()
         .orElse(null);
   }
