@@ -311,14 +311,15 @@ class HandoverTest extends MembershipScenario {
     startQuietNetwork(4, 4, 4);
     List<SimulatedReplica> remaining = simulation.getReplicas(SAO_PAULO);
     restartWithGaps(remaining);
-    for (int clusterId : List.of(SINGAPORE, FRANKFURT)) {
-      var _ = simulation.getOperator().retireRegion(clusterId, SAO_PAULO);
-    }
+    var _ = simulation.getOperator().retireRegion(SINGAPORE, FRANKFURT);
+    var _ = simulation.getOperator().retireRegion(FRANKFURT, SAO_PAULO);
     simulation.runFor(LONG_OUTAGE);
 
     assertThat(simulation.getNewestLedger().getTopology().clusterIds())
         .as("regions")
         .containsExactly(FRANKFURT, SAO_PAULO);
+    // The check of the history holds the call, which so never reaches that of the successor's IDs.
+    assertThat(simulation.getLog().formatRecentLines()).doesNotContain("still fetching");
 
     blockedBackfill.cancel();
     remaining.forEach(this::waitUntilComplete);
