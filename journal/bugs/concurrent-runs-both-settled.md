@@ -1,6 +1,6 @@
 # Two concurrent runs both reported a row as settled
 
-**Fixed for ISO 20022, and open for CSV.** A transaction's file hash has the run's number in 16 bits, so its receipt shows which run recorded it, also after an outage. Two runs share a number once in 65,536 pairs.
+**Fixed for ISO 20022, and open for CSV.** A transaction's file hash has the run's number in 12 bits, so its receipt shows which run recorded it, also after an outage. Two runs share a number once in 4,096 pairs.
 A CSV row's file hash has no free bit: release 0.4.0 compares both halves, and would report every file of this release as paid by another file. The claims of 0.3.0 doubled the entries, and failed in outages. Each row is paid once, at one position.
 Tests: `EditedFileTest.reportsRowAsSettledOnceWhicheverCallAnotherRunPrecedes`, `reportsRowAsSettledOnOnlyOneMachineDespiteOutage` and `PaymentFileModelTest`; `reportsRowAsSettledOnOnlyOneMachine` is expected to fail. The rest describes 0.3.0.
 

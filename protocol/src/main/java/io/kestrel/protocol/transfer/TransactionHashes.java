@@ -4,16 +4,16 @@ import java.util.UUID;
 
 /**
  * The layout of the file hash of an ISO 20022 transaction. From the highest bit on, it has a marker
- * of 20 bits, 12 bits of a hash of both sides' agents, 16 bits of the hash of the message's IDs,
- * the run's number in 16 bits, and the exact hash of the details. CSV rows and transactions of
+ * of 20 bits, 16 bits of a hash of both sides' agents, 16 bits of the hash of the message's IDs,
+ * the run's number in 12 bits, and the exact hash of the details. CSV rows and transactions of
  * release 0.4.0 have no marker.
  */
 public final class TransactionHashes {
   private static final long MARKER = 0x69736;
   private static final int MARKER_SHIFT = 44;
-  private static final long AGENT_MASK = 0x0000_0fff_0000_0000L;
-  private static final long ROWS_MASK = 0x0000_0000_ffff_0000L;
-  private static final long RUN_MASK = 0x0000_0000_0000_ffffL;
+  private static final long AGENT_MASK = 0x0000_0fff_f000_0000L;
+  private static final long ROWS_MASK = 0x0000_0000_0fff_f000L;
+  private static final long RUN_MASK = 0x0000_0000_0000_0fffL;
 
   private TransactionHashes() {}
 
