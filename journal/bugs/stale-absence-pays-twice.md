@@ -12,7 +12,7 @@
 
 **Cost.** A bank that started migrated pays nothing. A migrated bank with a history makes one current read per connection. A bank that has not migrated needs one before each request with a former key, which about doubles that request's latency.
 
-Such a bank therefore first asks all voters, in a cluster of up to 13. Every entry with a receipt has a correct voter that has executed it, so their unanimous absence needs no head. An earlier release's request that has no receipt yet can race with the call under either rule.
-After a look-up that is not unanimous, the connection reads heads for a minute.
+**A failed attempt to remove that cost** accepted an absence that all voters sign, since a correct voter has executed each entry that has a receipt. An independent, model-run review refuted it by reading, and it was removed.
+Execution does not wait for the disk. A lying leader gives the certificate to one voter, both sign the receipt, and that voter loses power and restarts with only its lock. All four then sign the key's absence. A current read waits for a batch above that lock.
 
-**Test.** `StaleAbsenceTest`, and "a lagging voter does not hide a former key" in `payment-identity.test.ts`. `SubmissionTest.sendsLargerRequestsOnlyWhileTheClusterHasABacklog` runs for both kinds of bank.
+**Test.** `StaleAbsenceTest`, and "a lagging voter does not hide a former key" in `payment-identity.test.ts`. `SubmissionTest.unmigratedBankSendsLargerRequestsOnlyWhileTheClusterHasABacklog` is an expected failure for the cost.

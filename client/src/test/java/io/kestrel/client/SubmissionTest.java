@@ -29,6 +29,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -191,12 +192,21 @@ class SubmissionTest extends ScriptedTestBase {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void sendsLargerRequestsOnlyWhileTheClusterHasABacklog(boolean hasStartedMigrated) {
-    if (hasStartedMigrated) {
-      getHome().getVoters().forEach(ScriptedReplica::markBanksStartedMigrated);
-    }
+  @Test
+  void sendsLargerRequestsOnlyWhileTheClusterHasABacklog() {
+    getHome().getVoters().forEach(ScriptedReplica::markBanksStartedMigrated);
+    assertLargerRequestsOnlyDuringABacklog();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each request of an unmigrated bank waits for a current read.",
+      withExceptions = AssertionError.class)
+  void unmigratedBankSendsLargerRequestsOnlyWhileTheClusterHasABacklog() {
+    assertLargerRequestsOnlyDuringABacklog();
+  }
+
+  private void assertLargerRequestsOnlyDuringABacklog() {
     RegionConnection connection =
         openConnection(createBuilder().settings(ClientSettings.DEFAULT.withLinger(Duration.ZERO)));
     BankClient bank = openActiveBank(connection);

@@ -51,7 +51,6 @@ public final class TransferLookup implements VoterPoll.Counter {
   private int replyCount;
   private int recordedCount;
   private int maxEntryCount;
-  private boolean isUnanimous;
 
   public TransferLookup(
       ClusterSession session,
@@ -89,12 +88,6 @@ public final class TransferLookup implements VoterPoll.Counter {
     return this;
   }
 
-  /** Makes an absence need every voter's signature. */
-  public TransferLookup requireAllVoters() {
-    isUnanimous = true;
-    return this;
-  }
-
   boolean hasReachedEntryLimit() {
     return maxEntryCount > 0 && recordedCount >= maxEntryCount;
   }
@@ -103,13 +96,12 @@ public final class TransferLookup implements VoterPoll.Counter {
   public CompletableFuture<Boolean> start(Scheduler scheduler, CallContext callContext) {
     ClientFrame.Builder call = createCall(bankId, signersByOpenId.keySet(), beforeMillis);
     call.getFindTransfersBuilder().setMaxEntryCount(maxEntryCount);
-    Configuration configuration = session.getConfiguration();
     return VoterPoll.start(
         scheduler,
         callContext,
         session,
         basis.addLimits(call, session),
-        isUnanimous ? configuration.voters().size() : configuration.getWeakQuorumSize(),
+        session.getConfiguration().getWeakQuorumSize(),
         this);
   }
 
@@ -166,9 +158,7 @@ public final class TransferLookup implements VoterPoll.Counter {
       signersEpoch = statement.epoch();
       signersByOpenId.values().forEach(Set::clear);
     }
-    Configuration configuration = session.getConfiguration();
-    int threshold =
-        isUnanimous ? configuration.voters().size() : statement.getThreshold(configuration);
+    int threshold = statement.getThreshold(session.getConfiguration());
     for (UUID id : statement.transferIds()) {
       Set<ReplicaLink> signers = signersByOpenId.get(id);
       if (signers != null && signers.add(link) && signers.size() >= threshold) {

@@ -33,6 +33,7 @@ public final class ReadBasis {
 
   /** Whether a correct voter has certified {@link #previousHead}. */
   private final boolean isPreviousHeadTrusted;
+  private boolean hasWaivedProof;
 
   public ReadBasis(TrustedState trustedState) {
     this(trustedState, trustedState.getLastReadHead(), /* isPreviousHeadTrusted= */ true);
@@ -102,6 +103,8 @@ public final class ReadBasis {
   }
 
   private boolean isProofWaived() {
-    return isPreviousHeadTrusted && trustedState.isUnprovable(previousHead.size());
+    // A call that asked for no proof must be accepted although another size has been recorded.
+    hasWaivedProof |= isPreviousHeadTrusted && trustedState.isUnprovable(previousHead.size());
+    return hasWaivedProof;
   }
 }

@@ -9,7 +9,6 @@ import io.kestrel.client.internal.callback.Callbacks;
 import io.kestrel.client.internal.legacy.LegacyClaims;
 import io.kestrel.client.internal.lookup.FormerKeys;
 import io.kestrel.client.internal.lookup.LookupResults;
-import io.kestrel.client.internal.lookup.TransferLookup;
 import io.kestrel.client.internal.session.CallContext;
 import io.kestrel.client.internal.session.ClusterSession;
 import io.kestrel.client.internal.session.Failures;
@@ -27,9 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,12 +42,6 @@ public final class HistoryCheck {
   private static final Outcome DEADLINE_REFUSAL =
       Submission.createDeadlineRefusal("the voters cannot look up its keys in the bank's history");
 
-  /** In a larger cluster, a signature of each voter costs more than a shared head. */
-  private static final int MAX_UNANIMOUS_VOTER_COUNT = 13;
-
-  /** Limits how often a silent voter delays a look-up. */
-  private static final long UNANIMOUS_BACKOFF_NANOS = TimeUnit.MINUTES.toNanos(1);
-
   private final Scheduler scheduler;
   private final TrustedState trustedState;
   private final PaymentFollower follower;
@@ -58,7 +49,6 @@ public final class HistoryCheck {
   private final Set<BankQueue> banksWithLookup = new HashSet<>();
   private final Set<BankQueue> banksWithRetry = new HashSet<>();
   private final Map<BankQueue, Set<Submission>> deferredByBank = new LinkedHashMap<>();
-  private long nextUnanimousLookupNanos;
 
   public HistoryCheck(
       Scheduler scheduler,
@@ -69,7 +59,6 @@ public final class HistoryCheck {
     this.trustedState = trustedState;
     this.follower = follower;
     this.absenceBasis = absenceBasis;
-    this.nextUnanimousLookupNanos = scheduler.getMonotonicNanos();
   }
 
   /**
@@ -166,17 +155,15 @@ public final class HistoryCheck {
     LookupResults results = new LookupResults();
     Predicate<AbsenceBasis.Coverage> coversBatch =
         coverage -> batch.stream().allMatch(coverage::includesHistoryOf);
-    Supplier<TransferLookup> createLookup =
-        () -> results.createLookup(session, trustedState, bank.getBankId(), keys);
-    boolean needsHead = !coversBatch.test(absenceBasis.getCoverage(bank));
-    (needsHead && canAskAllVoters(session, bank)
-            ? askAllVoters(bank, createLookup.get())
-            : CompletableFuture.completedFuture(false))
+    absenceBasis
+        .readCoverage(bank, coversBatch)
         .thenCompose(
-            isDecided ->
-                isDecided
-                    ? CompletableFuture.completedFuture(true)
-                    : lookUpAtHead(bank, coversBatch, createLookup))
+            coverage ->
+                coversBatch.test(coverage)
+                    ? results
+                        .createLookup(session, trustedState, bank.getBankId(), keys)
+                        .start(scheduler, new CallContext(bank::getPrincipal))
+                    : CompletableFuture.completedFuture(false))
         .whenComplete(
             (isDecided, failure) ->
                 scheduler.schedule(
@@ -190,44 +177,6 @@ public final class HistoryCheck {
                       }
                       onFinished.run();
                     }));
-  }
-
-  /** A migrated bank reads one head, which then covers all its submissions. */
-  private boolean canAskAllVoters(ClusterSession session, BankQueue bank) {
-    return !bank.isMigrated()
-        && !session.lacksLiveQuorum()
-        && scheduler.getMonotonicNanos() - nextUnanimousLookupNanos >= 0
-        && session.getConfiguration().voters().size() <= MAX_UNANIMOUS_VOTER_COUNT
-        && session.getSelector().listResponsiveVoters().size() == session.getLinks().size();
-  }
-
-  /**
-   * A correct voter has executed each entry that has a receipt, so an absence that all voters sign
-   * needs no current head.
-   */
-  private CompletableFuture<Boolean> askAllVoters(BankQueue bank, TransferLookup lookup) {
-    return lookup
-        .requireAllVoters()
-        .start(scheduler, new CallContext(bank::getPrincipal))
-        .whenComplete(
-            (isDecided, failure) -> {
-              if (Boolean.FALSE.equals(isDecided)) {
-                nextUnanimousLookupNanos = scheduler.getMonotonicNanos() + UNANIMOUS_BACKOFF_NANOS;
-              }
-            });
-  }
-
-  private CompletableFuture<Boolean> lookUpAtHead(
-      BankQueue bank,
-      Predicate<AbsenceBasis.Coverage> coversBatch,
-      Supplier<TransferLookup> createLookup) {
-    return absenceBasis
-        .readCoverage(bank, coversBatch)
-        .thenCompose(
-            coverage ->
-                coversBatch.test(coverage)
-                    ? createLookup.get().start(scheduler, new CallContext(bank::getPrincipal))
-                    : CompletableFuture.completedFuture(false));
   }
 
   private void applyResults(Submission submission, LookupResults results) {
