@@ -33,6 +33,7 @@ public final class ReadBasis {
 
   /** Whether a correct voter has certified {@link #previousHead}. */
   private final boolean isPreviousHeadTrusted;
+
   private boolean hasWaivedProof;
 
   public ReadBasis(TrustedState trustedState) {
