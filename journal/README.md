@@ -165,6 +165,167 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [What the code assumes of its libraries](library-assumptions.md)
 - [Review of the protocol code](review.md)
 - [Design review](design-review.md)
+- [Checks and open leads of 0.5.0](checks-0.5.0.md)
+- [Leads on the archive, snapshots and disks](leads-archive.md)
+- [Leads on the clients and the gateway](leads-clients.md)
+- [Leads on ordering](leads-ordering.md)
+- [Leads on payments and files that needed no change, or remain](leads-payments.md)
+- [Leads on recovery, backups and monitoring](leads-recovery.md)
+
+## Bugs found after release 0.4.0
+
+- [A new client could not pay while a change of regions was unproved](bugs/admission-waits-for-topology.md)
+- [S3 requests went through the JVM's proxy](bugs/archive-uses-jvm-proxy.md)
+- [A burst of attestations made every voter repeat its check of one proposal](bugs/attestations-freeze-region.md)
+- [A continued audit reported a false duplicate ID](bugs/audit-at-run-boundary.md)
+- [A backfilling region answered no read of a return or a reservation](bugs/backfill-blocks-new-returns.md)
+- [A verification of a backup hid a repeated key from later audits](bugs/backup-verify-hides-audit-finding.md)
+- [A bad sector under a mapped ID filter stopped the replica](bugs/bad-filter-sector-stops-replica.md)
+- [A bad sector in an archive of sent IDs could end the client](bugs/bad-sector-in-sent-archive.md)
+- [A write into a bad sector stopped a replica at every start](bugs/bad-sector-overwrite-crash-loop.md)
+- [An S3 archive crashed every voter of its region](bugs/bucket-archive-crashes-region.md)
+- [A lying follower could occupy the replica thread with well-formed bundles](bugs/bundles-decoded-without-limit.md)
+- [A call that read before it submitted was paid after a refusal, and after its deadline](bugs/call-begins-once.md)
+- [A look-up of a cancelled UETR shows another payment as saved](bugs/cancellation-links-uetr-to-other-payment.md)
+- [A batch row that was cancelled by an old result's ID was paid](bugs/cancelled-batch-row-paid.md)
+- [Cancelling `readAcrossGaps` dropped a page of credits](bugs/cancelled-gap-read.md)
+- [A cancelled batch row became a conflict](bugs/cancelled-row-reported-conflict.md)
+- [A second UETR got the outcome of an old payment](bugs/claimed-uetr-has-no-link.md)
+- [Concurrent commands passed the check of the state's size](bugs/concurrent-commands-exhaust-heap.md)
+- [An answer to a rejected transaction committed another payment](bugs/conflicting-uetr-ends-other-payment.md)
+- [A paid message that was corrected for the schema was rejected](bugs/corrected-message-rejected.md)
+- [Two valid payments stopped every replica](bugs/credit-copy-overflow.md)
+- [A cut-off region on busy cores refused writes late](bugs/cut-off-region-refuses-late.md)
+- [The daily backup passed without its configuration proofs](bugs/daily-backup-misses-lost-proofs.md)
+- [The daily `backup verify` passed a damaged backup](bugs/daily-verify-misses-damage.md)
+- [Copies with different damaged blocks could not repair each other](bugs/damaged-blocks-cannot-repair-each-other.md)
+- [One damaged partition deleted a whole ID run](bugs/damaged-run-deleted-whole.md)
+- [The dashboard stayed green while `status` named problems](bugs/dashboard-green-during-problems.md)
+- [The dashboard served any address without a login](bugs/dashboard-served-without-login.md)
+- [Days before a recovery had certified, empty statements](bugs/days-before-recovery-empty.md)
+- [Accounts written as `1.0` turned off the checks of rows](bugs/decimal-account-skips-checks.md)
+- [Different details matched, and equal ones did not](bugs/details-compared-inexactly.md)
+- [Changes of a large directory exhausted a gateway's heap, or timed out its payments](bugs/directory-reads-exhaust-gateway.md)
+- [A voter with an empty disk was listed as complete](bugs/empty-voter-listed-complete.md)
+- [An empty voter of a recovered network kept its thread busy](bugs/empty-voter-spins.md)
+- [One exception ended all of a bank's look-ups](bugs/exception-ends-lookups.md)
+- [A group that had read as expired read as pending](bugs/expired-group-reads-pending.md)
+- [An expired pacs.009 was paid](bugs/expired-pacs009-paid.md)
+- [Replicas went on proving the retries of calls that had ended](bugs/expired-retries-block-later-ones.md)
+- [A retry of an expired request made new IDs look pending](bugs/expired-retry-marks-new-ids.md)
+- [`recover extract` ended silently at a damaged object](bugs/extract-stops-at-damage.md)
+- [A replica that started after a failed restore could never be backed up](bugs/failed-restore-blocks-backups.md)
+- [A restart trusted the pages of a failed sync](bugs/failed-sync-trusted-after-restart.md)
+- [A file reported a paid transaction as failed](bugs/failed-uetr-hides-paid-txid.md)
+- [`ledger follow` wrote NUL bytes after a truncation](bugs/follow-output-after-truncation.md)
+- [`ledger follow` lost entries after a failed sync](bugs/follow-trusts-failed-sync.md)
+- [A repeated pacs.004 or pacs.002 acted on another bank's payment](bugs/follow-up-resend-finds-other-original.md)
+- [A request with an invalid signature made any correct leader hand over](bugs/forged-request-rotates-leader.md)
+- [A moved bank's reads were stale while its former home was cut off](bugs/former-home-makes-reads-stale.md)
+- [A first backup that met a full disk could not be repeated](bugs/full-disk-blocks-first-backup.md)
+- [A full disk gave the exit code of a usage error, and left empty key files](bugs/full-disk-is-usage-error.md)
+- [`recover inspect` blamed an intact disk for a gap](bugs/gap-blames-intact-source.md)
+- [The gateway rejected an RSA-PSS key](bugs/gateway-rejects-pss-key.md)
+- [A gateway served with the wrong TLS key or without TLS, and a passing fault at its start was final](bugs/gateway-start-errors.md)
+- [No new client could start while the last genesis region was down](bugs/genesis-outage-blocks-clients.md)
+- [No group's file worked after a recovery](bugs/group-file-after-recovery.md)
+- [A reference of 32 hexadecimal digits turned conflicts into saved](bugs/hex-reference-hides-conflict.md)
+- [A `TxId` of 32 hexadecimal digits was paid twice](bugs/hexadecimal-txid-paid-twice.md)
+- [A hung former bucket slowed the change of store](bugs/hung-bucket-slows-change.md)
+- [An archive that hung could not be replaced](bugs/hung-store-blocks-change.md)
+- [No scrub found damage in an ID run](bugs/id-runs-not-scrubbed.md)
+- [Voters uploaded one range for ever, and reported no problem](bugs/ignored-chmod-fills-archive.md)
+- [One imminent deadline failed a bank's timely commits](bugs/imminent-deadline-fails-timely-commits.md)
+- [A match denied a credit that the bank had received](bugs/incoming-payment-not-found.md)
+- [A paid ID was refused after its record was lost](bugs/incomplete-sent-record.md)
+- [Whole ID runs delayed a joiner's first writes](bugs/joiner-fetches-runs-first.md)
+- [A resend whose receipt was "kept" was paid twice](bugs/kept-resend-paid-twice.md)
+- [One repeated key hid every later finding of an audit](bugs/key-finding-hides-later-ones.md)
+- [A liar's last report activated a region whose members were down](bugs/last-ready-report.md)
+- [A commit that was first sent after the deadline was paid](bugs/late-commit-succeeds.md)
+- [A UETR with the prefix of links was paid, and then certified as absent](bugs/link-id-paid-but-not-recorded.md)
+- [Submissions that shared one of their keys held each other through an outage](bugs/linked-submissions-not-refused.md)
+- [A file name had the locale's digits](bugs/locale-digits-in-file-names.md)
+- [A look-up contradicted a corrected resend](bugs/lookup-ignores-correction.md)
+- [One bank's look-ups delayed those of others](bugs/lookups-share-a-queue.md)
+- [Pages of the manual contradicted each other](bugs/manual-contradicts-itself.md)
+- [Merging a group's files dropped a valid signature](bugs/merged-group-drops-signature.md)
+- [A move into a backfilling region stopped that bank, and all that had moved there](bugs/move-into-backfill.md)
+- [A move gave a bank a second daily allowance](bugs/move-resets-daily-limit.md)
+- [A moved bank's expired requests were never refused](bugs/moved-bank-never-refused.md)
+- [No new client could pay while the archive was down](bugs/new-client-needs-archive.md)
+- [A moved bank's lagging home refused a new client for good](bugs/new-client-wrong-region.md)
+- [New payments depended on the archive](bugs/new-id-waits-for-archive.md)
+- [One replica could replace an object that was older than its bucket's versioning](bugs/null-version-can-be-replaced.md)
+- [A bucket with Object Lock refused every upload](bugs/object-lock-bucket-refused.md)
+- [A rejected UETR, or a resend to a never-listed agent, was `ACSC`](bugs/open-payment-statuses.md)
+- [Payments were routed by an outdated directory](bugs/outdated-directory-routes-payment.md)
+- [A file's only run reported its own payments as earlier ones](bugs/own-payment-reported-as-earlier.md)
+- [Repeated returns by snapshot dropped known IDs](bugs/partial-id-table-dropped.md)
+- [With a pin, no replica could join once the genesis region was gone](bugs/pin-blocks-added-region.md)
+- [Without any quorum, a read blamed a lagging replica](bugs/read-without-quorum-reports-behind.md)
+- [A gateway was ready although it could not pay](bugs/ready-without-payments.md)
+- [After a recovery, a voter with an empty disk took every recovered ID for a new one](bugs/recovered-prefix-paid-twice.md)
+- [A recovery kept each disk's logged entries in the heap](bugs/recovery-heap-grows-with-disks.md)
+- [One damaged file made `recover` void intact entries](bugs/recovery-ignores-stored-entries.md)
+- [`recover` rejected the receipts that banks write by default](bugs/recovery-rejects-compact-receipt.md)
+- [A recovery changed a bank's key policy for good](bugs/recovery-resets-key-policy.md)
+- [A key whose revocation a recovery lost paid again](bugs/recovery-revives-revoked-key.md)
+- [A region without a quorum refused another client's payment](bugs/refusal-without-lookup.md)
+- [Other regions dropped entries while a region's store was down](bugs/region-drops-while-store-is-down.md)
+- [An auditor's reads of the registry delayed every bank](bugs/registry-reads-delay-ordering.md)
+- [Disks were released while the voters' own copies had unnoticed damage](bugs/release-without-disk-read-back.md)
+- [Disks were released without evidence that the archive had their entries](bugs/release-without-read-back.md)
+- [A directory store stayed unusable after its hung mount was replaced](bugs/remounted-store-stays-unusable.md)
+- [One bank's repeated IDs replaced a correct leader](bugs/repeated-ids-replace-leader.md)
+- [Replacements dropped entries while another region's store was down](bugs/replacement-drops-while-store-is-down.md)
+- [Each replacement restarted a silent voter's read-back](bugs/replacements-restart-read-back.md)
+- [The resend index's name depended on the locale](bugs/resend-index-name-in-locale-digits.md)
+- [A healthy region refused new payments among old retries](bugs/resend-refuses-new-payments.md)
+- [After a move, a reservation left the wrong day's total](bugs/reservation-keeps-corrected-day.md)
+- [One interrupted S3 response ended a backup, an audit or an extraction](bugs/reset-aborts-archive-read.md)
+- [A restart forgot the archive's damage](bugs/restart-forgets-archive-damage.md)
+- [One start of a replica hid its log's lost end from `recover`](bugs/restart-hides-lost-log-end.md)
+- [A restarted stream began with its smallest window](bugs/restarted-stream-starts-slowly.md)
+- [A key that returned after its token was never found](bugs/restored-hsm-key-not-found.md)
+- [A look-up that waited at a region during its retirement failed for good](bugs/retired-home-fails-lookups.md)
+- [A retired region's key kept its old address and region](bugs/retired-key-keeps-address.md)
+- [A retired or pending region raised a critical alert](bugs/retired-region-pages.md)
+- [`member list` called a retiring member complete](bugs/retiring-member-listed-complete.md)
+- [A return's conflict showed a duplicate entry](bugs/return-conflict-shows-duplicate.md)
+- [One return stalled a region while a voter lacked its original](bugs/return-halts-region.md)
+- [The returns of one pacs.004 raced each other](bugs/returns-of-one-message-race.md)
+- [One bank's large requests of returns replaced correct leaders](bugs/returns-replace-leader.md)
+- [A reused `TxId` blocked the payee's match and return](bugs/reused-txid-blocks-payee.md)
+- [The gateway accepted a revoked client certificate](bugs/revoked-client-certificate-accepted.md)
+- [A gateway signed groups with a revoked key](bugs/revoked-key-signs-group.md)
+- [The workload runner dated a kill 2.8 s early](bugs/runner-dates-fault-early.md)
+- [A second recovery could not continue a state from before the first](bugs/second-recovery-ignores-later-entries.md)
+- [`recover sign` forked a network that still committed](bugs/sign-misses-live-network.md)
+- [A client whose signer failed during a move never followed it](bugs/signer-failure-hides-move.md)
+- [`--skip-history` paid an old `TxId` again under `--uetr-only`](bugs/skip-history-pays-old-txid.md)
+- [A region that returned by a snapshot recorded a UETR's link twice](bugs/skipped-link-recorded-twice.md)
+- [A void request that a snapshot skipped made a new payment a duplicate of no entry](bugs/skipped-void-request-burns-id.md)
+- [A liar and a lagging voter proved a former key absent](bugs/stale-absence-pays-twice.md)
+- [A region's request for a term never expired](bugs/term-request-never-expires.md)
+- [A row of totals with accounts was paid](bugs/totals-row-with-accounts-paid.md)
+- [A batch that was cut inside its last detail took its name](bugs/truncated-batch-binds-name.md)
+- [Two networks could share one store](bugs/two-networks-share-a-store.md)
+- [The TypeScript client reported a conflict's cancellation as saved](bugs/typescript-cancellation-hides-conflict.md)
+- [Typographic punctuation made a CSV row a conflict](bugs/typographic-punctuation-conflicts.md)
+- [`--unchanged` paid the wrong one of two rows](bugs/unchanged-batch-matches-other-period.md)
+- [A recovery silently dropped a cut that may have been confirmed](bugs/uncommitted-cut-dropped.md)
+- [`backup create --incremental` refused a backup of 0.1.0](bugs/unlabelled-backup-not-extended.md)
+- [A resend's added UETR was not recorded while its payee was unlisted](bugs/unlisted-resend-paid-twice.md)
+- [Any `pins.txt` beside the genesis was trusted](bugs/unprotected-pins-trusted.md)
+- [Unread error responses exhausted a gateway's heap](bugs/unread-errors-exhaust-gateway.md)
+- [An unreadable archived object counted as intact](bugs/unreadable-object-never-repaired.md)
+- [The uploader did not report a bucket whose versioning was suspended](bugs/uploader-misses-suspended-versioning.md)
+- [Valid pacs.004 messages were rejected, or lost their reason](bugs/valid-returns-rejected.md)
+- [Void requests that repeated one ID blocked every voter of a region](bugs/void-requests-freeze-region.md)
+- [An archived object with another root stopped offline commands](bugs/wrong-root-stops-offline-commands.md)
+- [A wrong snapshot with a right checksum stopped a replica, or was never repaired](bugs/wrong-snapshot-never-repaired.md)
+- [Reservations, groups and absences had wrong statuses](bugs/wrong-transaction-statuses.md)
 
 ## Bugs found after release 0.3.0
 

@@ -1,6 +1,7 @@
 # Checks and open leads of 0.5.0
 
-Each fixed or open bug has its file in [bugs/](bugs). This page has what is left to check, and what independent, model-run tests suspected and did not show.
+Each fixed or open bug has its file in [bugs/](bugs). This page has what is left to check. The verdicts on earlier leads are in these files:
+[payments](leads-payments.md), [clients](leads-clients.md), [ordering](leads-ordering.md), [archive](leads-archive.md) and [recovery](leads-recovery.md).
 
 ## Runs
 
@@ -11,76 +12,64 @@ Most runs shared a saturated machine, so they say nothing about deadlines.
 | The reproducer of each fixed bug | It passed after its fix. Most were not repeated on 0.4.0 under the same load, nor on the final code. |
 | An upgrade from 0.4.0, one replica at a time under load, with reservations and a moved bank, then rules 5 | 3,793 replies matched the ledger. It preceded the fixes of the archive and the clients. |
 | Regions that were half on 0.4.0, with second IDs, returns, groups, moves, kills and a return by snapshot | No key was duplicated or moved, and the audits passed. |
-| Campaigns, on earlier commits | 120 default seeds with failed syncs and bad sectors, 200 of `archive`, and 240 of `combined`. Without their fixes, `combined` finds the repeated link in 2 of 60 seeds, and never the void request. |
-| An outside checker of clients' records, with all kinds of traffic | **It has not passed on this code.** It does not follow corrections in look-ups, and its gateways need `--behind-proxy`. Two runs missed its deadline for recovery, and one `group` command hung for 76 s. Neither was traced, and neither had a control. |
+| Campaigns, on intermediate commits | 320 default seeds, about 700 of `archive` and 300 of `combined`. Seed 1406 of `archive` failed in the harness, which was corrected. `combined` finds five bugs of 0.4.0 without their fixes. `archive` does not notice a removed read-back before a release; directed tests do. |
+| An outside checker of clients' records, with all kinds of traffic | Eight runs on 4 saturated cores had no wrong outcome, and three passed. **Five missed its deadline for recovery, among them all four of its plan of bank moves.** [None had a control](leads-clients.md) on idle cores. |
+| Three archived regions with 9 million entries, lying sources, signatures of old epochs, cuts, replacements and a retirement | No violation, in one run. Final ID runs were not reached. |
+| The reproducers that pay after a recovery | They need [the new step](leads-recovery.md) `recover resume`. |
 | `workloads/faults/blackout.toml` | One run on a loaded machine had stalls of 12 and 13.5 s. One run with the former runner passed. |
 
 ## The fixes' cost at peak
 
-`bin/kestrel bench workloads/peak.toml` ran alternately with 0.4.0 (`72b7c10f`) and the fixes, on 32 virtual AMD EPYC cores and one virtual disk. No run violated a promise.
-
-| pair | worst region's p99, ms: 0.4.0; fixes | refused | replicas' CPU, s | the virtual cores' wait for the host, s |
-| --- | --- | --- | --- | --- |
-| 1 | infinite; 5,259 | 158,611; 2,431 | 2,386; 2,280 | 1,105; 1,046 |
-| 2 | 4,760; 931 | 0; 0 | 2,324; 2,485 | 906; 2 |
-| 3 | 1,391; 1,967 | 0; 0 | 2,645; 2,687 | 65; 200 |
-
-The latency follows the host's contention, so these runs cannot compare it. The ranges of CPU time overlap.
+[Three alternating pairs](where-time-goes.md) of `peak.toml` compared 0.4.0 with `0c56edde`. The worst p99 was 813 to 1,049 ms against 783 to 1,057, and the replicas' CPU time 2,534 to 2,627 s against 2,562 to 2,666.
+Three earlier pairs on a contended host had 2,324 to 2,645 s against 2,280 to 2,687. **Later fixes were not timed:** the voters' check of deadlines, the budgets of reads, and the scrub of ID runs.
 
 ## Not started
 
-- Campaigns of thousands of seeds, and a model test of one payment across all interfaces. Shared key vectors for Java and TypeScript.
-- The stalls on thin links, slow disks and two cores, and the sub-second deadlines.
-- Restoring the fault tests that 0.4.0 loosened, and running `workloads/faults/` in CI.
+- Campaigns of thousands of seeds, and all reproducers on one commit.
+- The stalls on thin links, slow disks and two cores, and the sub-second deadlines. `ThinLinkTest` with 25 seeds had not ended after 50 minutes of one busy core, and was stopped without a result.
+- Running `workloads/faults/` in CI, and on an idle machine.
 - Expected failures for the README's rows that say "none yet".
+- An independent test of the corrections to the fixes that independent tests broke.
 
 ## Changed tests
 
-| test | change | independent check |
-| --- | --- | --- |
-| `SubmissionTest.sendsLargerRequestsOnlyWhileTheClusterHasABacklog` | Its bank starts migrated. | Narrower: it no longer covers an unmigrated bank. |
-| `UetrOnlyResendTest` | One assertion was inverted with a regression, and restored with its fix. | It found the inversion. |
-| `PaymentKeysTest`, `PaymentComparisonTest`, two TypeScript fixtures | They asserted a bug, or follow a new file. | Equal or stricter, where read. |
-| `IdentityTraffic` | It counts the SDK's correction of an added key as signed. | none |
-| `IndexChecker`, `DurableState` | The first also checks links. The second skips a snapshot that does not decode. | none |
-| `ReleasedSandboxTest.backupVerifiesAndRestoresAReplica` | It required a restored replica with an empty ledger to report a complete history, which was the bug. It now requires the opposite. | none |
-| The workload runner | An outage counts from the fault's effect. | none |
-| `dashboard.test.js` | A rejected key has its own headline. | none |
+[Restored tests](restored-tests.md) have their own page. Independent, model-run reviews compared the other changed tests with their earlier forms, by reading. They accepted all but these:
+
+| test | what it lost |
+| --- | --- |
+| `StateCapacityTest` | Its assertion on the heap was the bug. But no test now shows that a command executes although a leader censors it by a low limit. |
+| `LateRequestTest`, commits among payments | The SDK now separates the commit, so no case sends a mixed request, as earlier SDKs do. One lost its expected failure on that easier workload. |
+| `CombinedScenario` | It is harder overall, but the delay after a move doubled, and absences without a move are gone. |
+| `ArchiveTest`, idle client | It no longer skips the proof during an outage. |
+| `IdentityTraffic` | It counts a correction as signed whether or not one is due. |
+| `IndexChecker` | It checks more, but takes an entry's keys from the product's own `EntryKeys`. |
+
+Three cases of `RefusalTest` and `ResubmissionTest` allow a refusal 0.4 ms instead of none. The review accepted that, since the promised look-up needs one round trip.
+Nobody has checked the workload runner's dating of outages, `HandoverTest`'s retirement into a region with the IDs, or `CsvReaderTest`'s deferred errors.
 
 ## Leads
 
 By reading, unless one says that it was seen.
 
-**Payments**
+**Payments and clients**
 
-- Totals with accounts are still paid under other labels, such as `Gesamtbetrag`, and a wrong total with accounts in a batch.
-- The TypeScript client records no correction for an added alternate ID, so a look-up may contradict its resend.
-- A routed payment needs a directory read that began under 5 s ago. With slow quorums none may ever leave.
-- Seen: 3,000 reservations of a pacs.008 took 4.6 s against 1.8 s, because each makes a read that the limit on concurrent reads omits.
-- Seen: a pacs.002 `RJCT` of a partly committed reservation gets 207 instead of 409.
-- A statement shows a false UETR for 1 in 64 commits of reservations that have only a `TxId`.
+- The TypeScript client neither writes nor reads a cancellation's content digest, so it may report as saved what Java reports as a conflict.
+- After a recovery, look-ups ignore the log of added IDs.
+- A gateway of 0.4.0 may report a conflict for a return that was recorded with its message's reason.
 - A group file of 0.4.0 with one bank's signatures under two keys is an error when it is submitted again.
-- The resend of a pacs.002 or pacs.004 of 0.4.0 needs a write, so it is `PDNG` for a suspended bank or in an outage.
-- A JSON batch is one call, so one key that was sent before delays the refusal of the others.
-- Seen once: three returns ended with an exception instead of an outcome, under kills and a return by snapshot.
+- Seen once: a pacs.004 that names a payment of 0.3.0 by its `TxId` alone gets `NOOR` if that payment also had a UETR.
+- Seen: each repetition of a large pacs.004 redoes the earlier pages, so 16,000 returns needed seven attempts. Each first follow-up by `TxId` alone searches all banks.
+- Seen: 3,000 reservations of a pacs.008 took 4.6 s against 1.8 s, because each makes a read.
 
 **Ordering**
 
-- With unequal heaps, a command beyond the state limit may cost a view for each smaller leader.
-- The limit of 16 returns does not apply to proposals, and a batch has none.
-- `DeadlineGate` decodes each deferred request at every step. One bank can keep large ones deferred, and they count as overdue. Followers of 0.4.0 may replace a leader that defers.
-- Seen once: a joiner fetches whole ID runs in competition with the newest entries, and took writes after 51 s instead of about 14.
-- After a second return by snapshot during one backfill, `FileIdStore` drops its oldest partial table, and the region may refuse writes.
-- `StoredHistory` can take its durable size from a flush that began before a repair.
-- A retired region's identity key that joins a live region keeps its old address until that chain is pruned.
+- Followers of 0.4.0 may replace a leader that defers a request.
+- A pending region's last report of readiness may cause repeated changes of view, if it arrives alone and half of the voters cannot reach that region.
+- Seen, in 0.4.0 too: [an overload of signatures](where-time-goes.md#past-the-peak) replaces healthy leaders and coordinators.
 
-**Disks, archive and recovery**
+**Backups and recovery**
 
-- A peer's request for a damaged partition deletes a whole ID run, which below the floor may be the last copy.
-- Replacing a bad sector zeroes its durable bytes without a log line, so the gap shows only at a read or the scrub.
-- Voters' own disks are not read back before a release, and a removed learner is released without a read-back. A voter with an old disk reports a complete history.
-- Seen: with one damaged archived block, `recover inspect` blames the intact disk.
-- Two extracted archives that fill each other's gaps may always need `--accept-loss`.
-- Seen: if a recovered network's archive ends below the recovery, `recover extract` succeeds and `recover inspect` rejects its output.
-- The clients' mapped archives of sent IDs have no handling of a bad sector.
-- `dashboard --behind-proxy` on loopback refuses a proxy that forwards the public `Host`.
+- Seen once each: the daily verification passes a segment that another valid one has overwritten, and a changed `configurations/locations`.
+- A cut whose batch no survivor holds raises no warning of a loss.
+- Seen once: a lone disk with an unproved repeated ID blocks even `--unproved drop`.
+- A follower's output whose first append became NUL bytes in a power loss may be refused for good.
