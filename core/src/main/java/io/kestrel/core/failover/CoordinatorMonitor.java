@@ -291,8 +291,7 @@ public final class CoordinatorMonitor implements ChainListener {
         && !hasMajority(
             clusterId -> isHeard(clusterId, ageNanos / 2) && importsUnorderedBatch(clusterId))) {
       // No term can start, and a request outlasts a short outage. Once the majority returns, the
-      // coordinator
-      // gets half of the timeout.
+      // coordinator gets half of the timeout.
       timeoutStartNanos = nowNanos - timeoutNanos / 2;
       ownSlowNanos = nowNanos;
       estimator.discardStallTime();

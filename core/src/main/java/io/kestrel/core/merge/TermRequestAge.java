@@ -13,6 +13,9 @@ final class TermRequestAge {
   /** Exceeds the time in which every cluster complains of one fault. */
   private static final long LIFETIME_MILLIS = 10_000;
 
+  /** A cluster with slow disks certifies its batches, and so its requests, many seconds apart. */
+  private static final long LIFETIME_BATCH_COUNT = 20;
+
   private final ChainStore chains;
   private final Ledger ledger;
   private long lastHeight = -1;
@@ -20,6 +23,8 @@ final class TermRequestAge {
 
   /** The timestamp of the first header that this replica has seen with {@link #requestedTerm}. */
   private long startMillis;
+
+  private long startHeight;
 
   /** Whether this replica has also seen that header's parent. */
   private boolean isStartKnown;
@@ -37,6 +42,7 @@ final class TermRequestAge {
     if (!isChild || header.merge().requestedTerm() != requestedTerm) {
       requestedTerm = header.merge().requestedTerm();
       startMillis = header.timestampMillis();
+      startHeight = header.height();
       isStartKnown = isChild;
     }
     lastHeight = header.height();
@@ -57,6 +63,7 @@ final class TermRequestAge {
   }
 
   private boolean hasLifetimeEnded(BatchHeader parent) {
-    return parent.timestampMillis() - startMillis >= LIFETIME_MILLIS;
+    return parent.timestampMillis() - startMillis >= LIFETIME_MILLIS
+        && parent.height() - startHeight >= LIFETIME_BATCH_COUNT;
   }
 }

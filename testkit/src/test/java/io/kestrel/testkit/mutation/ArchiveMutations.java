@@ -90,7 +90,7 @@ final class ArchiveMutations {
             ".forEach(directory::reloadFromDisk)",
             ".forEach(_ -> {})",
             CAMPAIGN,
-            "P[0-9]"),
+            "P[0-9]|every voter has the whole ledger"),
         new Mutation(
             "archive: an unreadable object is not damaged",
             "core.sync.archive.RangeVerifier",

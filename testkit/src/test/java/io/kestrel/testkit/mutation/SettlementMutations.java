@@ -31,9 +31,8 @@ final class SettlementMutations {
             "Math.max(getTimeMillis(), latestTimeMillis)",
             "getTimeMillis()",
             Detector.create(
-                "simulator.SettlementTest",
-                "commitAfterTheDeadlineFailsAfterAnOutageOfAllRegions",
-                0),
+                "simulator.LateRequestTest",
+                "lateCommitFailsAfterAnOutageUnderALeaderThatDefersNothing"),
             "DEADLINE_PASSED"),
         new Mutation(
             "settlement: the legs before a failed one settle",

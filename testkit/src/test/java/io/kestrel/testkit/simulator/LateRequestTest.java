@@ -7,6 +7,7 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.transfer.Group;
 import io.kestrel.protocol.transfer.Transfer;
@@ -144,6 +145,29 @@ class LateRequestTest {
 
     assertFailsAfterResumption(outcome);
     assertThat(simulation.findLeader(homeId)).isNotSameAs(liar);
+  }
+
+  /** A leader of 0.4.0 defers nothing, so only execution can fail the commit. */
+  @Test
+  void lateCommitFailsAfterAnOutageUnderALeaderThatDefersNothing()
+      throws ReflectiveOperationException {
+    simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4), Rules.V4);
+    startNetwork(0);
+    TransferReceipt reservation = createReservation(getTimeIn(3_500));
+    SimulatedReplica leader = requireNonNull(simulation.findLeader(homeId));
+    Cancellable partition =
+        simulation.getLinks().cutLinks((from, to) -> !from.region().equals(to.region()));
+    simulation.getReplicas().forEach(replica -> replica.setPaused(true));
+
+    CompletableFuture<Outcome> commit = getHomeBank().commitReservation(createId(), reservation, 1);
+    simulation.runFor(Duration.ofMillis(3_500));
+    simulation.getReplicas().forEach(replica -> replica.setPaused(false));
+    skipDeferral(leader);
+    simulation.runFor(Duration.ofMillis(400));
+    partition.cancel();
+
+    assertThat(awaitReceipt(commit).getResult())
+        .isIn(ResultCode.DEADLINE_PASSED, ResultCode.RESERVATION_NOT_OPEN);
   }
 
   /** All clocks are correct, and voters accept a timestamp that is 4 s early. */
