@@ -154,7 +154,6 @@ class LateRequestTest {
     simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4), Rules.V4);
     startNetwork(0);
     TransferReceipt reservation = createReservation(getTimeIn(3_500));
-    SimulatedReplica leader = requireNonNull(simulation.findLeader(homeId));
     Cancellable partition =
         simulation.getLinks().cutLinks((from, to) -> !from.region().equals(to.region()));
     simulation.getReplicas().forEach(replica -> replica.setPaused(true));
@@ -162,7 +161,10 @@ class LateRequestTest {
     CompletableFuture<Outcome> commit = getHomeBank().commitReservation(createId(), reservation, 1);
     simulation.runFor(Duration.ofMillis(3_500));
     simulation.getReplicas().forEach(replica -> replica.setPaused(false));
-    skipDeferral(leader);
+    for (SimulatedReplica voter : simulation.getReplicas(homeId)) {
+      skipDeferral(voter);
+    }
+    skipDeferral(requireNonNull(simulation.findLeader(homeId)));
     simulation.runFor(Duration.ofMillis(400));
     partition.cancel();
 
