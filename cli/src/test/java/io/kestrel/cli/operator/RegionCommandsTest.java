@@ -281,17 +281,11 @@ class RegionCommandsTest extends OperatorTestBase {
   void cancelledAdditionIsNotTakenForALaterRegionOfItsName() throws Exception {
     String key = network.createKey("nairobi");
     List<Path> memberFiles = createNairobiReplicas("nairobi", 3);
-    for (Path memberFile : memberFiles) {
-      // The format of 0.2.0 names no ID, so these members can be added under two.
-      Files.writeString(
-          memberFile,
-          Files.readString(memberFile)
-              .replace("version = 2", "version = 1")
-              .replace("cluster_id = 3\n", ""));
-    }
     List<Path> cancelledFiles = new ArrayList<>();
     cancelledFiles.add(proposeNairobi("other-members", createNairobiReplicas("unused", 1), key));
+    replaceClusterId(memberFiles, 3, 2);
     cancelledFiles.add(proposeNairobi("other-operators", memberFiles, network.createKey("other")));
+    replaceClusterId(memberFiles, 2, 3);
     Path file = proposeNairobi("final", memberFiles, key);
     for (Path cancelled : cancelledFiles) {
       runCommand(network.addProfile("proposal", "submit", cancelled, "--no-wait"));
@@ -404,6 +398,14 @@ class RegionCommandsTest extends OperatorTestBase {
                     "--cluster-id",
                     clusterId))
         .toList();
+  }
+
+  private static void replaceClusterId(List<Path> memberFiles, int oldId, int newId)
+      throws Exception {
+    for (Path file : memberFiles) {
+      Files.writeString(
+          file, Files.readString(file).replace("cluster_id = " + oldId, "cluster_id = " + newId));
+    }
   }
 
   private Path proposeNairobi(String proposalName, List<Path> memberFiles, String operatorKey) {

@@ -11,6 +11,7 @@ import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.server.ReplicaDirectory;
 import io.kestrel.server.local.Polling;
 import io.kestrel.server.local.PortReservations;
+import io.kestrel.testkit.agent.Observation;
 import io.kestrel.testkit.network.ClientPool;
 import io.kestrel.testkit.network.LocalNetwork;
 import io.kestrel.testkit.network.LocalReplica;
@@ -115,7 +116,9 @@ class JoinProcessTest {
 
     joiner.start();
     operators.replaceMember(leavingVoter.getPlan(), learner);
-    operators.awaitRelease(leavingVoter.getPlan());
+    // The release follows the backfill, which this test must interrupt.
+    assertThat(LocalNetwork.waitForReplicas(List.of(joiner), Observation::isVoting, TIMEOUT))
+        .isEmpty();
     leavingVoter.kill();
     assertThat(Polling.waitUntil(() -> measureSegmentBytes(joiner) > historyBytes / 3, TIMEOUT))
         .isTrue();
