@@ -174,6 +174,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 
 ## Bugs found after release 0.4.0
 
+- [A match with a UETR that the payment lacks was not found after an agent moved](bugs/match-with-further-uetr-not-found.md)
 - [A new client could not pay while a change of regions was unproved](bugs/admission-waits-for-topology.md)
 - [S3 requests went through the JVM's proxy](bugs/archive-uses-jvm-proxy.md)
 - [A burst of attestations made every voter repeat its check of one proposal](bugs/attestations-freeze-region.md)

@@ -45,7 +45,12 @@ Three earlier pairs on a contended host had 2,324 to 2,645 s against 2,280 to 2,
 | `IndexChecker` | It checks more, but takes an entry's keys from the product's own `EntryKeys`. |
 
 Three cases of `RefusalTest` and `ResubmissionTest` allow a refusal 0.4 ms instead of none. The review accepted that, since the promised look-up needs one round trip.
-Nobody has checked the workload runner's dating of outages, `HandoverTest`'s retirement into a region with the IDs, or `CsvReaderTest`'s deferred errors.
+Nobody has checked these:
+
+- The workload runner's dating of outages, `HandoverTest`'s retirement into a region with the IDs, and `CsvReaderTest`'s deferred errors.
+- `JoinProcessTest` kills the leaving voter at the joiner's promotion, not at its release, which now follows the backfill that the test must interrupt.
+- `RegionCommandsTest.cancelledAddition…` edits its member files' IDs, since files without one are refused.
+- The mutant that ignores an outage at a deadline has a new detector, because a leader of 0.5.0 defers that commit. The one that trusts a failed sync may also fail by a ledger that never becomes whole.
 
 ## Leads
 
@@ -63,6 +68,7 @@ By reading, unless one says that it was seen.
 
 **Ordering**
 
+- **Seen once, on an overloaded machine:** in `JoinProcessTest`, a replaced voter that was killed before its release was still not released minutes after the restarted joiner had the whole ledger. It was not traced, and had no control.
 - Followers of 0.4.0 may replace a leader that defers a request.
 - A pending region's last report of readiness may cause repeated changes of view, if it arrives alone and half of the voters cannot reach that region.
 - Seen, in 0.4.0 too: [an overload of signatures](where-time-goes.md#past-the-peak) replaces healthy leaders and coordinators.

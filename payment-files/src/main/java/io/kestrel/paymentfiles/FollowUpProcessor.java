@@ -157,7 +157,7 @@ final class FollowUpProcessor {
       return status;
     }
     // The entry's hashes show which bank paid this message, also if its agents have moved since.
-    for (TransferReceipt payment : incoming.listEarlierPayments(ids, Entry.NO_POSITION)) {
+    for (TransferReceipt payment : incoming.listEarlierPaymentsByAnyKey(ids)) {
       if (FileTag.hasOtherAgents(route, incoming.readPayersEntry(payment).getTransfer())) {
         continue;
       }

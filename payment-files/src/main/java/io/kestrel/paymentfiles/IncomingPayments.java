@@ -142,6 +142,14 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
         .toList();
   }
 
+  /** Returns such payments under any key of {@code ids}, since a payment may lack the first. */
+  List<TransferReceipt> listEarlierPaymentsByAnyKey(Identifiers.Transaction ids) {
+    return ids.listKeys().stream()
+        .flatMap(this::streamPayments)
+        .filter(payment -> router.hasChangedSince(payment.getPosition()))
+        .toList();
+  }
+
   private Stream<TransferReceipt> streamPayments(UUID key) {
     return Stream.iterate(
             findNextPayment(0, key),
