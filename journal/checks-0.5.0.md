@@ -58,6 +58,7 @@ By reading, unless one says that it was seen.
 
 **Payments and clients**
 
+- Seen in three tests, while the host withheld 60% of the CPU time: a new client's read was "stale", although "last complete 0 s ago". Each passed in one control on a quieter machine. 0.4.0 was not run under that load.
 - The TypeScript client neither writes nor reads a cancellation's content digest, so it may report as saved what Java reports as a conflict.
 - After a recovery, look-ups ignore the log of added IDs.
 - A gateway of 0.4.0 may report a conflict for a return that was recorded with its message's reason.
