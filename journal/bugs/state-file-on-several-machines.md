@@ -17,10 +17,21 @@ A record of the same length leaves valid checksums, and the client could then re
 They claim it before an append and read it again afterwards, which needs only close-to-open consistency. If it has changed, the request is not sent, and the record is marked as damaged: payments go on, and refusals become unknown.
 Machines that take turns lose nothing. Outside Linux, the host name identifies a machine.
 
-**Cost.** Two small reads per sync.
+**A writer that dies.** That mark follows the overwriting append, so it was missing if the process died in between, and late while it was paused.
+On a file system that is not known to be local, each append now has an empty file in `.intents`, named by its claim. The writer creates it, reads the `.owner` file again, appends, and deletes it.
+A machine that claims the log lists that directory before its first append. One of the two sees the other, and an intent of another claim marks the record as damaged before any ID depends on it.
 
-**Limits.** The mark follows the overwriting append, so it is missing if that process dies in between, and late while it is paused. Programs of 0.4.0 do not claim the file. Nothing has run on NFS: the tests overwrite the records themselves.
+| option | why not |
+| --- | --- |
+| A marker record at each change of machine, which readers verify | A paused writer can compute its offset after the marker. |
+| Intents on every file system | A restart changes the boot ID, so each power loss during a sync would end all refusals. A local append overwrites nothing. |
+| Start a new file at each change of machine | It needs the lock that is missing, and the TypeScript log has one file. |
+
+**Cost.** Two small reads per sync. On a network file system also a third, a creation and a deletion.
+There, a process that is killed during an append ends refusals once the machine changes or restarts, until the files are removed: a dead writer looks like a paused one.
+
+**Limits.** Programs of 0.4.0 do not claim the file. Nothing has run on NFS: the tests overwrite the records themselves.
 
 The same review found that its `engines` admitted Node.js 21, 22.0 and 22.1, which lack `zlib.crc32`. They are excluded now.
 
-**Test.** `SentIdsTest.appendsNothingWhileAnotherMachineUsesTheStateFile`, in which a second process locks with another machine's hash. `DamagedSentIdsTest.detectsThatAnotherMachineOverwroteAnAppend`, and "refuses nothing after another machine overwrote an append" in `sent-ids.test.ts`.
+**Test.** `SentIdsTest.appendsNothingWhileAnotherMachineUsesTheStateFile`, in which a second process locks with another machine's hash. `DamagedSentIdsTest.detectsThatAnotherMachineOverwroteAnAppend`, and "refuses nothing after another machine overwrote an append" in `sent-ids.test.ts`. Both also look the ID up before the overwriting machine's last step.

@@ -190,12 +190,6 @@ export class SentIds {
           `remove it and "${log.extentPath}", and pass earlier IDs to resubmitTransfers`,
       );
     }
-    if (log.ownerFile.hasOverlap()) {
-      throw new Error(
-        `two machines wrote stateFile="${log.path}" concurrently, so any ID may have been sent; ` +
-          `remove it, "${log.extentPath}" and "${log.ownerFile.overlapPath}", and pass earlier IDs to resubmitTransfers`,
-      );
-    }
     const idsByKey = this.mapByKey(ids);
     const { marks, logSize } = await index.findMarks(new Set(idsByKey.keys()));
     const isRefusable = ([key, id]: [string, string]) =>
@@ -211,6 +205,13 @@ export class SentIds {
         }
       });
       this.startIndexing();
+    }
+    // The mark precedes the sending of any ID that the scans may have missed.
+    if (log.ownerFile.hasOverlap()) {
+      throw new Error(
+        `two machines wrote stateFile="${log.path}" concurrently, so any ID may have been sent; ` +
+          `remove it, "${log.extentPath}" and "${log.ownerFile.overlapPath}", and pass earlier IDs to resubmitTransfers`,
+      );
     }
     return new Set(candidates.filter(isRefusable).map(([, id]) => id));
   }

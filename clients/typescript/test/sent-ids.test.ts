@@ -12,6 +12,7 @@ import {
 import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
 import { after, beforeEach, test } from "node:test";
+import { AppendIntents } from "../src/append-intents.js";
 import { IdLog } from "../src/id-log.js";
 import { OwnerFile } from "../src/owner-file.js";
 import { SentIds, type IdScope } from "../src/sent-ids.js";
@@ -48,18 +49,28 @@ async function sendAndIndex(ids: string[], expiryMillis?: bigint): Promise<void>
   await sentIds.close(Infinity);
 }
 
+function openOwnerFileOfOtherMachine(): OwnerFile {
+  return new OwnerFile(stateFile, 1, new AppendIntents(stateFile, new Set()));
+}
+
 test("refuses nothing after another machine overwrote an append", async () => {
   const sentIds = openSentIds();
   const prefix = readFileSync(stateFile);
+  let refusalFailure: unknown;
 
-  const append = new OwnerFile(stateFile, 1).runAppend(async () => {
+  const append = openOwnerFileOfOtherMachine().runAppend(async () => {
     await markSent(sentIds, ["a"]);
     // NFS writes at the offset that the other machine read at its start.
     const padding = Buffer.alloc(sentIds.getLogOffset() - prefix.length, "\n");
     writeFileSync(stateFile, Buffer.concat([prefix, padding]));
+    // The other machine may die here.
+    refusalFailure = await openSentIds()
+      .refuseIds(["a"])
+      .catch((error: unknown) => error);
   });
 
   await assert.rejects(append, /another machine/);
+  assert.match(String(refusalFailure), /two machines/);
   await assert.rejects(sentIds.refuseIds(["a"]), /two machines/);
   await assert.rejects(openSentIds().refuseIds(["a"]), /two machines/);
 });
@@ -67,7 +78,7 @@ test("refuses nothing after another machine overwrote an append", async () => {
 test("refuses new IDs after machines have appended in turn", async () => {
   const sentIds = openSentIds();
   await markSent(sentIds, ["a"]);
-  await new OwnerFile(stateFile, 1).runAppend(async () => {});
+  await openOwnerFileOfOtherMachine().runAppend(async () => {});
   await markSent(sentIds, ["b"]);
 
   assert.deepEqual(await listRefused(sentIds, ["a", "b", "c"]), ["c"]);

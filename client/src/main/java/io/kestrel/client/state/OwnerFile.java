@@ -14,34 +14,53 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Detects concurrent appends of two machines to an {@link IdLog}, where the file system does not
  * share the {@link SenderLock} between them. Such appends can overwrite each other.
  *
  * <p>The file has the hash of the machine that appended last, and the number of changes of that
- * machine. It is read before and after each append, which needs only close-to-open consistency.
+ * machine. It is read before and after each append, which needs only close-to-open consistency. A
+ * process that dies or pauses between the two leaves one of the {@link AppendIntents}. Not
+ * thread-safe.
  */
 final class OwnerFile {
   private static final int CONTENT_BYTES = 2 * Integer.BYTES;
 
   private final Path path;
   private final ExtentFile extentFile;
+  private final AppendIntents intents;
   private final int machineHash;
 
-  OwnerFile(Path logPath, ExtentFile extentFile, int machineHash) {
+  /** The latest claim under which no append of an earlier claim was open. */
+  private @Nullable ByteBuffer checkedClaim;
+
+  OwnerFile(Path logPath, ExtentFile extentFile, AppendIntents intents, int machineHash) {
+    this.intents = intents;
     this.path = logPath.resolveSibling(logPath.getFileName() + ".owner");
     this.extentFile = extentFile;
     this.machineHash = machineHash;
   }
 
-  /** Runs {@code append}. If another machine has appended meanwhile, the log becomes damaged. */
+  /** Runs {@code append}. If another machine's append may overlap it, the log becomes damaged. */
   void runAppend(StateLock.Task append) throws IOException {
     ByteBuffer claim = claimOwnership();
+    if (!claim.equals(checkedClaim)) {
+      intents.removeOtherIntents(claim.getLong(0), extentFile::recordLoss);
+      checkedClaim = claim;
+    }
+    Path intent = intents.createIntent(claim.getLong(0));
     try {
-      append.run();
+      // A machine that claims the log after this read finds the intent.
+      if (intent == null || readContent().equals(claim)) {
+        append.run();
+      }
     } finally {
       requireOwnership(claim);
+      if (intent != null) {
+        Files.deleteIfExists(intent);
+      }
     }
   }
 

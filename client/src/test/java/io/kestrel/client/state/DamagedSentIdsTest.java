@@ -12,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -133,6 +134,7 @@ class DamagedSentIdsTest {
     assertThat(countRefusable(ids, SENT_IDS)).isZero();
   }
 
+  /** The assertions run before the other machine's last step, as if it had died or paused. */
   @Test
   void detectsThatAnotherMachineOverwroteAnAppend() throws IOException {
     SentIds ids = recordIds(createIds(2, 1));
@@ -148,6 +150,8 @@ class DamagedSentIdsTest {
                           // NFS writes at the offset that the other machine read at its start.
                           Files.write(getLogPath(), prefix);
                           Files.write(getLogPath(), records, StandardOpenOption.APPEND);
+                          assertThat(countRefusable(ids, SENT_IDS)).isZero();
+                          assertThat(countRefusable(openIds(), SENT_IDS)).isZero();
                         }))
         .hasMessageContaining("another machine");
 
@@ -169,8 +173,34 @@ class DamagedSentIdsTest {
     assertThat(countRefusable(ids, NEW_IDS)).isEqualTo(NEW_IDS.size());
   }
 
+  @Test
+  void refusesNewIdsAfterAnotherMachinesAppendHasFailed() {
+    assertThatThrownBy(
+            () ->
+                openOwnerFileOfOtherMachine()
+                    .runAppend(
+                        () -> {
+                          throw new IOException("No space left on device");
+                        }))
+        .hasMessageContaining("No space");
+
+    assertThat(countRefusable(recordIds(SENT_IDS), NEW_IDS)).isEqualTo(NEW_IDS.size());
+  }
+
+  /** A restart of the machine changes its hash. */
+  @Test
+  void leavesNoIntentOnALocalFileSystem() throws IOException {
+    Set<String> localTypes = Set.of(Files.getFileStore(directory).type());
+
+    assertThat(new AppendIntents(getLogPath(), localTypes).createIntent(1)).isNull();
+  }
+
   private OwnerFile openOwnerFileOfOtherMachine() {
-    return new OwnerFile(getLogPath(), new ExtentFile(getLogPath()), SenderLock.hashBootId() + 1);
+    return new OwnerFile(
+        getLogPath(),
+        new ExtentFile(getLogPath()),
+        new AppendIntents(getLogPath(), /* localTypes= */ Set.of()),
+        SenderLock.hashBootId() + 1);
   }
 
   @Test
