@@ -90,6 +90,28 @@ class FreshnessTest extends ScriptedTestBase {
     assertThat(head.freshness()).isEqualTo(Freshness.CURRENT);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4_000, 7_000})
+  void confirmsTheFirstReadAfterSlowConnections(int delayMillis) {
+    network = createNetwork(4);
+    getHome().getVoters().forEach(voter -> voter.delaySessions(Duration.ofMillis(delayMillis)));
+
+    assertThat(await(openBank(createBuilder()).getLedgerHead()).freshness())
+        .isEqualTo(Freshness.CURRENT);
+  }
+
+  @Test
+  void waitsForASlowConfirmationWhileTheHomeExecutes() {
+    BankClient bank = openActiveBank();
+    getHome().getVoters().forEach(voter -> stateProgress(voter, 1, /* isDrained= */ false));
+
+    CompletableFuture<Verified<Checkpoint>> head = bank.getLedgerHead();
+    scheduler.advance(Duration.ofSeconds(8));
+    getHome().getVoters().forEach(voter -> voter.overrideCalls(call -> null));
+
+    assertThat(await(head).freshness()).isEqualTo(Freshness.CURRENT);
+  }
+
   @Test
   void rejectsAStatementOnAnotherNonce() {
     BankClient bank = openActiveBank();

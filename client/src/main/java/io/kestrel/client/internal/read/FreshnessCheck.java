@@ -38,6 +38,11 @@ public final class FreshnessCheck {
   /** Longer than a change of leader or coordinator, so that neither makes a read stale. */
   public static final long CONFIRMATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+  /** The timeout while the home executes new batches, and so is slow but has no outage. */
+  private static final long EXECUTING_TIMEOUT_NANOS = 3 * CONFIRMATION_TIMEOUT_NANOS;
+
+  private static final long MAX_EXECUTION_AGE_MILLIS = 2_000;
+
   /** A balance costs more the older its checkpoint is. Slow rounds still end this often. */
   private static final long MAX_HEAD_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
@@ -204,6 +209,15 @@ public final class FreshnessCheck {
     return session != null && session.isUnavailable();
   }
 
+  /** This machine's clock affects only how long a read waits. */
+  private boolean isHomeExecuting() {
+    ClusterSession home = findConfirmingSession();
+    return home != null
+        && scheduler.getWallClockMillis()
+                - home.computeLowerBound(ReplicaState::getExecutedTimeMillis)
+            < MAX_EXECUTION_AGE_MILLIS;
+  }
+
   private final class Round {
     private final long startNanos = scheduler.getMonotonicNanos();
     private final long startMillis = scheduler.getWallClockMillis();
@@ -213,6 +227,9 @@ public final class FreshnessCheck {
     private @Nullable ProgressPoll poll;
     private Cancellable timer = () -> {};
     private boolean isPollingPrefix;
+
+    /** The time of the steps in which voters were connected. A late timer adds nothing. */
+    private long waitedNanos;
 
     // The largest ledger of a receipt that the state's store lacks, or why that is not known.
     private long unsavedSize;
@@ -239,14 +256,14 @@ public final class FreshnessCheck {
         return;
       }
       long ageNanos = scheduler.getMonotonicNanos() - startNanos;
-      timer =
-          scheduler.schedule(
-              Math.min(MIN_STEP_NANOS + ageNanos / 2, MAX_STEP_NANOS), this::runStep);
+      long stepNanos = Math.min(MIN_STEP_NANOS + ageNanos / 2, MAX_STEP_NANOS);
+      timer = scheduler.schedule(stepNanos, this::runStep);
       ClusterSession session = router.findReadSession();
-      if (ageNanos < CONFIRMATION_TIMEOUT_NANOS && !isQuorumLost()) {
+      if (session == null || !session.isReadable()) {
+        // The home may connect or return first, or explain that it does not know the principal.
         pollProgress();
-      } else if (session == null || !session.isReadable()) {
-        // The home may return first, or explain that it does not know the principal.
+      } else if (!hasTimedOut() && !isQuorumLost()) {
+        waitedNanos += stepNanos;
         pollProgress();
       } else if (!isPollingPrefix) {
         closePoll();
@@ -265,6 +282,11 @@ public final class FreshnessCheck {
                   }
                 });
       }
+    }
+
+    private boolean hasTimedOut() {
+      return waitedNanos >= EXECUTING_TIMEOUT_NANOS
+          || (waitedNanos >= CONFIRMATION_TIMEOUT_NANOS && !isHomeExecuting());
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
