@@ -89,7 +89,8 @@ final class IdLog implements IdMap {
     this.lock = lock;
     this.senderLock = createSenderLock();
     this.extentFile = new ExtentFile(path);
-    this.ownerFile = new OwnerFile(path, extentFile, new AppendIntents(path), SenderLock.hashBootId());
+    this.ownerFile =
+        new OwnerFile(path, extentFile, new AppendIntents(path), SenderLock.hashBootId());
     this.writer = new IdLogWriter(path, extentFile);
     this.oldPath = path.resolveSibling(path.getFileName() + ".old");
     this.currentReader = new IdLogReader(path);
