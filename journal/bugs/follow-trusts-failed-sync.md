@@ -8,6 +8,8 @@
 
 **Fix.** A failed append removes its lines. A start reads the file from the disk, and drops the lines from the first NUL byte of its last 32 MiB.
 
+**Second fix.** NUL bytes in the first line made the file look foreign, so it was refused for good. The follower now starts it again if every line that it begins has the follower's prefix. Any other file with NUL bytes is still left as it is.
+
 **Cost.** A start reads up to 32 MiB.
 
-**Test.** `EntryLineFileTest.resumesBeforeAPageThatNeverReachedTheDisk`. The failed sync itself was tested only on a real volume.
+**Test.** `EntryLineFileTest.resumesBeforeAPageThatNeverReachedTheDisk`, `startsAgainIfTheFirstLineNeverReachedTheDisk` and `keepsAForeignFileWithNulBytes`. The failed sync itself was tested only on a real volume.

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EntryLineFile implements AutoCloseable {
   private static final int BLOCK_BYTES = 8192;
+  private static final int SECTOR_BYTES = 512;
 
   /** Exceeds the lines of one append, the only ones that can be unsynced. */
   private static final int MAX_UNSYNCED_BYTES = 32 << 20;
@@ -56,7 +57,7 @@ final class EntryLineFile implements AutoCloseable {
     }
     long endOffset = findLineStart(findWrittenEnd());
     String line = readBlock(endOffset == 0 ? 0 : findLineStart(endOffset - 1), BLOCK_BYTES);
-    if (!line.startsWith(LINE_PREFIX) && !LINE_PREFIX.startsWith(line)) {
+    if (endOffset == 0 ? !isIncompleteFirstAppend() : !line.startsWith(LINE_PREFIX)) {
       throw new InputException(
           "--output=%s has other content, expected an absent file or one that this command wrote"
               .formatted(file));
@@ -84,6 +85,21 @@ final class EntryLineFile implements AutoCloseable {
       throw new IOException(
           "cannot append to %s: %s".formatted(file, exception.getMessage()), exception);
     }
+  }
+
+  /** Any sector of the first append may be NUL bytes, but each line that it starts is ours. */
+  private boolean isIncompleteFirstAppend() throws IOException {
+    if (channel.size() > MAX_UNSYNCED_BYTES) {
+      return false;
+    }
+    String content = readBlock(0, MAX_UNSYNCED_BYTES);
+    // A binary file can start with a few NUL bytes, which a lost sector cannot give.
+    return (!content.startsWith("\0")
+            || content.chars().limit(SECTOR_BYTES).allMatch(character -> character == 0))
+        && content
+            .lines()
+            .map(line -> line.split("\0", 2)[0])
+            .allMatch(start -> start.startsWith(LINE_PREFIX) || LINE_PREFIX.startsWith(start));
   }
 
   /** A page that never reached the disk reads as NUL bytes, which no line contains. */
