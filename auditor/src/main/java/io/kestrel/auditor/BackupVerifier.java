@@ -90,16 +90,16 @@ public final class BackupVerifier {
               .formatted(report.ledgerRoot(), snapshot.frontier().getRoot()));
     }
     if (report.resumed() != null) {
-      verifyChecksums(report.resumed().firstReadPosition());
+      verifyChecksums();
     }
     previouslyProved = backup.selectStoredConfigurations(proved);
     return verifyProofs(previouslyProved) ? Backup.listConfigurations(snapshot) : proved;
   }
 
   /** An earlier audit has passed these files, which may have been damaged since. */
-  private void verifyChecksums(long end) {
+  private void verifyChecksums() {
     try {
-      backup.verifyChecksums(end);
+      backup.verifyChecksums();
     } catch (DecodeException | VerificationException | UncheckedIOException exception) {
       throw new CommandFailure(
           "%s is damaged: %s; create a new backup in another directory"

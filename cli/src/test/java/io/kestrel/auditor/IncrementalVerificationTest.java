@@ -9,6 +9,7 @@ import io.kestrel.support.GenesisFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -74,6 +75,25 @@ class IncrementalVerificationTest {
       CommandResult result = CommandResult.runCommand(verification);
 
       assertThat(result.errorOutput()).as("offset=%d", offset).contains("is damaged");
+      assertThat(result.exitCode()).isEqualTo(1);
+    }
+
+    SampleLedger fork = new SampleLedger();
+    fork.addTransfers(1);
+    while (fork.entries.size() < 140_000) {
+      fork.addTransfers(1000);
+    }
+    fork.writeBackup(directory.resolve("fork"), /* isCertified= */ true);
+    for (Path replacement :
+        List.of(
+            file.resolveSibling(
+                IntactBlockScanner.formatFileName(SegmentLayout.DEFAULT.getSegmentRange(2))),
+            directory.resolve("fork").resolve(backup.relativize(file)))) {
+      Files.write(file, Files.readAllBytes(replacement));
+
+      CommandResult result = CommandResult.runCommand(verification);
+
+      assertThat(result.errorOutput()).as("%s", replacement).contains("is damaged");
       assertThat(result.exitCode()).isEqualTo(1);
     }
   }

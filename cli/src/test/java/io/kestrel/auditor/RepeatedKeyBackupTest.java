@@ -46,10 +46,23 @@ class RepeatedKeyBackupTest {
   void rejectsARepeatedKeyThatNoVotersHaveCertified() throws IOException {
     sample.writeBackup(backup, /* isCertified= */ false);
 
-    for (CommandResult result : runChecks()) {
-      assertThat(result.exitCode()).as("%s", result).isEqualTo(1);
-      assertThat(result.errorOutput()).contains("position=51");
-    }
+    CommandResult result = runCommand("backup", "verify", backup);
+
+    assertThat(result.exitCode()).as("%s", result).isEqualTo(1);
+    assertThat(result.errorOutput()).contains("position=51");
+  }
+
+  @Test
+  void keepsTheUnprovedEntriesBeforeARepeatedKeyOfTheOnlySource() throws IOException {
+    sample.writeBackup(backup, /* isCertified= */ false);
+
+    CommandResult result = runCommand("recover", "inspect", "--json", backup);
+
+    assertThat(result.output())
+        .as("%s", result)
+        .containsPattern("\"surviving_size\" ?: ?51\\b")
+        .containsPattern("\"proved_size\" ?: ?0\\b")
+        .containsPattern("(?s)\"loss_evidence\".*unproved position=51");
   }
 
   @Test

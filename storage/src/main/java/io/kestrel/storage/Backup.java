@@ -246,16 +246,16 @@ public final class Backup {
   }
 
   /**
-   * Checks the checksums of the configuration proofs, and of the entries below {@code end}, on all
-   * cores.
+   * Checks the checksums of the configuration proofs and of the whole segments, on all cores, and
+   * that those segments are the snapshot's.
    *
    * @throws VerificationException if a file is damaged
    */
-  public void verifyChecksums(long end) {
+  public void verifyChecksums() {
     try (ProofFileReader reader = openProofs(/* readsAllProofs= */ true)) {
       requireIntact(reader);
     }
-    SegmentScanner.verifyChecksums(openEntries(), end);
+    SegmentScanner.verifySegments(openEntries(), snapshot.frontier());
   }
 
   private void requireIntact(ProofFileReader reader) {

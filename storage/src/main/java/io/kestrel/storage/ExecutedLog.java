@@ -4,6 +4,7 @@ import io.kestrel.core.replica.OfflineExecution;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.WriteAheadLog;
 import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.batch.Vote;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -31,9 +32,17 @@ import org.jspecify.annotations.Nullable;
  * The entries that the log of a stopped replica commits after a snapshot.
  *
  * @param hasGap whether the log has certified batches that do not continue the snapshot
+ * @param executedCut the last cut of the snapshot and all entries, including the uncommitted ones
+ * @param acceptedCut the newest cut that the log names; after {@code executedCut} if it lacks a
+ *     batch
  */
 record ExecutedLog(
-    List<byte[]> entries, TreeHead head, UncommittedEntries uncommitted, boolean hasGap)
+    List<byte[]> entries,
+    TreeHead head,
+    UncommittedEntries uncommitted,
+    boolean hasGap,
+    CutId executedCut,
+    CutId acceptedCut)
     implements SurvivingEntries.Copy {
   /**
    * Executes the log of {@code directory}, if it has one that can follow {@code snapshot}.
@@ -50,13 +59,16 @@ record ExecutedLog(
       Set<TreeHead> certifiedHeads) {
     MerkleFrontier frontier = snapshot == null ? new MerkleFrontier() : snapshot.frontier().copy();
     UncommittedEntries none = new UncommittedEntries(directory.toString(), frontier, List.of());
+    CutId snapshotCut = snapshot == null ? CutId.GENESIS : snapshot.point().cut();
     if (!FileStorage.hasLog(directory)
         || (snapshot != null && snapshot.sequence() == Snapshot.BACKUP_SEQUENCE)) {
-      return new ExecutedLog(List.of(), frontier.getTreeHead(), none, /* hasGap= */ false);
+      return new ExecutedLog(
+          List.of(), frontier.getTreeHead(), none, /* hasGap= */ false, snapshotCut, snapshotCut);
     }
     if (snapshot == null && genesis.findRecovery() != null) {
       // The log of a recovered network continues the installed snapshot.
-      return new ExecutedLog(List.of(), frontier.getTreeHead(), none, /* hasGap= */ true);
+      return new ExecutedLog(
+          List.of(), frontier.getTreeHead(), none, /* hasGap= */ true, snapshotCut, snapshotCut);
     }
     long firstPosition = frontier.getSize();
     List<byte[]> entries = new ArrayList<>();
@@ -97,7 +109,9 @@ record ExecutedLog(
               directory.toString(),
               committed,
               List.copyOf(entries.subList(keptCount, entries.size()))),
-          execution.hasUnreachableBatch());
+          execution.hasUnreachableBatch(),
+          execution.getExecutedCut(),
+          execution.findAcceptedCut());
     } finally {
       proofDirectory.listFiles("").forEach(proofDirectory::delete);
       FileOperation.run("delete", proofDirectory.path(), () -> Files.delete(proofDirectory.path()));
@@ -112,7 +126,9 @@ record ExecutedLog(
             .toList(),
         head,
         uncommitted,
-        hasGap);
+        hasGap,
+        executedCut,
+        acceptedCut);
   }
 
   static Consumer<WriteAheadLog.RecordVisitor> createLogScanner(Path directory) {

@@ -6,6 +6,7 @@ import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.VerificationException;
+import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.storage.RecoverySource.StoredLock;
@@ -23,6 +24,7 @@ import java.util.Set;
  * @param name names the sources that determine {@code head}
  * @param endsAtIntactLog whether a disk whose log lacks nothing reaches the committed entries' end
  * @param uncommitted the uncommitted entries of each log that continues {@code head}
+ * @param unexecutedCutSources the sources whose logs name a cut after all that any source executes
  */
 public record JoinedLedger(
     String name,
@@ -30,6 +32,7 @@ public record JoinedLedger(
     SurvivingEntries entries,
     boolean endsAtIntactLog,
     List<UncommittedEntries> uncommitted,
+    List<String> unexecutedCutSources,
     List<RecoverySource> sources) {
   /** Takes {@code locks} and {@code certifiedHeads} as each of the {@code sources} did. */
   public static JoinedLedger joinSources(
@@ -48,9 +51,9 @@ public record JoinedLedger(
     Set<String> names = new LinkedHashSet<>(List.of(base.getName()));
     List<SurvivingEntries.Copy> copies = new ArrayList<>(base.listCopies());
     long intactLogEnd = -1;
-    List<UncommittedEntries> uncommitted = new ArrayList<>();
+    List<ExecutedLog> logs = new ArrayList<>();
     for (RecoverySource source : sources) {
-      uncommitted.add(source.getUncommittedEntries());
+      logs.add(source.getLog());
       if (source.hasIntactLog() && !source.hasDamagedLog()) {
         intactLogEnd = Math.max(intactLogEnd, source.getHead().size());
       } else if (source.hasDamagedLog()
@@ -60,7 +63,7 @@ public record JoinedLedger(
           ExecutedLog log =
               ExecutedLog.executeLog(
                   source.getDirectory(), genesis, newest.readSnapshot(), locks, certifiedHeads);
-          uncommitted.add(log.uncommitted());
+          logs.add(log);
           if (source.hasIntactLog() && !log.hasGap() && !log.entries().isEmpty()) {
             intactLogEnd = Math.max(intactLogEnd, log.head().size());
           }
@@ -91,8 +94,22 @@ public record JoinedLedger(
         extended,
         entries,
         intactLogEnd == extended.size(),
-        uncommitted.stream().filter(suffix -> suffix.extendHead(extended) != null).toList(),
+        logs.stream()
+            .map(ExecutedLog::uncommitted)
+            .filter(suffix -> suffix.extendHead(extended) != null)
+            .toList(),
+        listUnexecutedCutSources(logs),
         sources);
+  }
+
+  private static List<String> listUnexecutedCutSources(List<ExecutedLog> logs) {
+    CutId executedCut =
+        logs.stream().map(ExecutedLog::executedCut).reduce(CutId.GENESIS, CutId::selectLater);
+    return logs.stream()
+        .filter(log -> log.acceptedCut().isAfter(executedCut))
+        .map(log -> log.uncommitted().sourceName())
+        .distinct()
+        .toList();
   }
 
   /** Returns this ledger with the longest of its uncommitted continuations. */
@@ -110,6 +127,7 @@ public record JoinedLedger(
         new SurvivingEntries(copies),
         endsAtIntactLog,
         List.of(),
+        unexecutedCutSources,
         sources);
   }
 

@@ -44,10 +44,9 @@ public final class RecoverySource {
   private final TreeHead head;
   private final @Nullable SnapshotCertificate certificate;
   private final List<SurvivingEntries.Copy> copies = new ArrayList<>();
-  private final UncommittedEntries uncommitted;
+  private final ExecutedLog log;
   private final long storedEnd;
   private final boolean hasDamagedLog;
-  private final boolean hasLogGap;
   private final List<String> damagedFiles = new ArrayList<>();
   private final List<Certified<Checkpoint>> laterCheckpoints = new ArrayList<>();
   private @Nullable List<ExecutedLog> earlierLogs;
@@ -80,11 +79,9 @@ public final class RecoverySource {
     snapshotSequence = snapshot == null ? -1 : snapshot.sequence();
     snapshotHead = (snapshot == null ? new MerkleFrontier() : snapshot.frontier()).getTreeHead();
     certificate = readCertificates();
-    ExecutedLog log =
+    log =
         ExecutedLog.executeLog(directory, genesis, snapshot, locks, certifiedHeads)
             .internEntries(pool);
-    hasLogGap = log.hasGap();
-    uncommitted = log.uncommitted();
     hasDamagedLog =
         !LogRecovery.isComplete(
             new BadSectorDirectory(new FileSystemDirectory(directory)),
@@ -166,7 +163,7 @@ public final class RecoverySource {
 
   /** Returns whether the log lacks records that were synced, or does not continue the snapshot. */
   public boolean hasDamagedLog() {
-    return hasDamagedLog || hasLogGap;
+    return hasDamagedLog || log.hasGap();
   }
 
   /** Returns whether the directory has a log with every record that was synced. */
@@ -223,8 +220,8 @@ public final class RecoverySource {
     return new SurvivingEntries(listCopies());
   }
 
-  UncommittedEntries getUncommittedEntries() {
-    return uncommitted;
+  ExecutedLog getLog() {
+    return log;
   }
 
   /** Returns where the archive that this source was extracted from ends, or 0. */

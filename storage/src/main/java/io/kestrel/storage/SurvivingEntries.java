@@ -54,9 +54,10 @@ public record SurvivingEntries(List<Copy> copies) implements RangeScanner {
    * {@code head} if there is none.
    *
    * @param snapshot of at most {@code head}; null for the genesis
-   * @param end no copy has an entry from this position on
+   * @param end no entry from this position on is read
    */
-  TreeHead extendHead(Genesis genesis, @Nullable Snapshot snapshot, TreeHead head, long end) {
+  public TreeHead extendHead(
+      Genesis genesis, @Nullable Snapshot snapshot, TreeHead head, long end) {
     if (end <= head.size()) {
       return head;
     }

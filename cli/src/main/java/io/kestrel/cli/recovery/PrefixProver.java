@@ -262,6 +262,11 @@ final class PrefixProver {
                 .formatted(suffix.sourceName(), suffix.getEnd()));
       }
     }
+    for (String name : requireNonNull(longest).unexecutedCutSources()) {
+      evidence.add(
+          "the log of %s has a cut whose batches no source has executed, so lost replicas may have confirmed further entries"
+              .formatted(name));
+    }
     receipts.stream()
         .filter(receipt -> receipt.certifiedSize() > size)
         .forEach(
@@ -296,7 +301,7 @@ final class PrefixProver {
                   listLossEvidence(size).stream())
               .collect(Collectors.joining("\n  ")));
     }
-    RangeScanner entries = source.entries();
+    SurvivingEntries entries = source.entries();
     List<Finding> keyFindings = List.of();
     try {
       if (agreed != null
@@ -350,15 +355,17 @@ final class PrefixProver {
             .reduce(certifiedSize, Math::max);
     Snapshot proved = snapshotsBySize.get(provedSize);
     List<String> lossEvidence = listLossEvidence(size);
-    String unprovedFinding = describeUnprovedFinding(keyFindings, provedSize);
-    if (unprovedFinding != null) {
-      if (proved == null) {
-        throw createSourceFailure(source.name(), new VerificationException(unprovedFinding));
-      }
-      last = proved;
+    // An unproved entry with a repeated key may be a forger's replay of a bank's request.
+    Finding unproved =
+        keyFindings.stream()
+            .filter(finding -> finding.position() >= provedSize)
+            .min(Comparator.comparingLong(Finding::position))
+            .orElse(null);
+    if (unproved != null) {
+      last = replayRequestsBefore(unproved.position(), agreedSize > 0 ? agreed : null, entries);
       lossEvidence.add(
-          "%s has entries up to size=%d, but its %s"
-              .formatted(source.name(), size, unprovedFinding));
+          "%s has entries up to size=%d, but its audit failed at the unproved position=%d: %s; a receipt of a later entry would prove it"
+              .formatted(source.name(), size, unproved.position(), unproved.reason()));
     }
     Map<Long, byte[]> receiptEntries = new HashMap<>();
     claimedEntriesByPosition.forEach(
@@ -380,17 +387,31 @@ final class PrefixProver {
         new VoidEntries(source, receiptEntries));
   }
 
-  /** An unproved entry with a repeated key may be a forger's replay of a bank's request. */
-  private static @Nullable String describeUnprovedFinding(
-      List<Finding> keyFindings, long provedSize) {
-    return keyFindings.stream()
-        .filter(finding -> finding.position() >= provedSize)
-        .map(
-            finding ->
-                "audit failed at the unproved position=%d: %s"
-                    .formatted(finding.position(), finding.reason()))
-        .findFirst()
-        .orElse(null);
+  /**
+   * Returns the state after the last request that ends before the entry at {@code position}.
+   *
+   * @param start where the audit began; null for the genesis
+   */
+  private Snapshot replayRequestsBefore(
+      long position, @Nullable Snapshot start, SurvivingEntries entries) {
+    MerkleFrontier prefix = start == null ? new MerkleFrontier() : start.frontier().copy();
+    long size = entries.extendHead(genesis, start, prefix.getTreeHead(), position).size();
+    EntryReplayer replayer =
+        start == null
+            ? new EntryReplayer(genesis, Ed25519.INSTANCE)
+            : start.createReplayer(genesis, Ed25519.INSTANCE);
+    if (!snapshotsBySize.containsKey(size)) {
+      entries.scanRange(
+          new PositionRange(prefix.getSize(), size),
+          (_, entry) -> {
+            var _ = replayer.replayEntry(entry);
+            prefix.append(entry);
+            if (prefix.getSize() == size) {
+              recordSnapshot(entry, prefix, replayer.getLedger());
+            }
+          });
+    }
+    return requireNonNull(snapshotsBySize.get(size));
   }
 
   private void addCheckpoints(List<TreeHead> checkpoints, long size) {
@@ -532,14 +553,18 @@ final class PrefixProver {
         throw createForkFailure(claim.name(), frontier.getSize());
       }
       certifiedSize = claim.isCertified() ? frontier.getSize() : certifiedSize;
-      snapshotsBySize.computeIfAbsent(
-          frontier.getSize(),
-          _ ->
-              Snapshot.createWithoutChains(
-                  Entry.fromBytes(entry).origin().timestampMillis(),
-                  frontier.copy(),
-                  ledger.captureSnapshot()));
+      recordSnapshot(entry, frontier, ledger);
     }
+  }
+
+  private void recordSnapshot(byte[] lastEntry, MerkleFrontier tree, Ledger ledger) {
+    snapshotsBySize.computeIfAbsent(
+        tree.getSize(),
+        _ ->
+            Snapshot.createWithoutChains(
+                Entry.fromBytes(lastEntry).origin().timestampMillis(),
+                tree.copy(),
+                ledger.captureSnapshot()));
   }
 
   private static Inspection.SourceRow identifyDisk(Disk disk, List<ClusterState> clusters) {

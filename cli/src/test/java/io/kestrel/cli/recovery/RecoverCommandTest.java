@@ -195,7 +195,7 @@ class RecoverCommandTest {
     PathUtils.copyDirectory(source.resolve("epoch-keys"), target.resolve("epoch-keys"));
   }
 
-  private static boolean hasRequest(LogRecord record) {
+  static boolean hasRequest(LogRecord record) {
     Batch batch =
         switch (record) {
           case LogRecord.ProposedBatch proposed -> proposed.batch();

@@ -265,6 +265,28 @@ class BackupCommandTest {
             });
   }
 
+  /** That file is only an index of the proofs, so the backup is still whole. */
+  @Test
+  void losesNoProofByDamagedLocations(@TempDir Path copy, @TempDir Path state) throws IOException {
+    PathUtils.copyDirectory(backup, copy);
+    Object[] verification = {
+      "backup", "verify", copy, "--genesis", network.getGenesisFile(), "--state-directory", state
+    };
+    runCommand(verification);
+    Path file = findFile(copy, "locations");
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length - 1] ^= 1;
+    Files.write(file, bytes);
+    Path replica = network.createReplica("lagos", "lagos-31").getParent();
+
+    runCommand(verification);
+    runCommand("backup", "restore", copy, "--config", replica);
+
+    assertThat(readProofs(replica.resolve("data"))).isNotEmpty().hasSameSizeAs(readProofs(backup));
+    assertThat(extendBackup(copy).exitCode()).isZero();
+    runCommand(verification);
+  }
+
   @Test
   void copiesAReplicaThatStartedAfterAFailedRestore(@TempDir Path target) throws IOException {
     Path replica = network.createReplica("lagos", "lagos-12").getParent();

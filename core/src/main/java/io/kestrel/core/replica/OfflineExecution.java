@@ -15,6 +15,7 @@ import io.kestrel.ledger.EntrySink;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.CertifiedBatch;
+import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.batch.Vote;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.Encodable;
@@ -122,6 +123,17 @@ public final class OfflineExecution {
       executor.getProtocol().recordCommitted(chain.getTip().header().merge().acceptedCut());
     }
     executor.executeAll();
+  }
+
+  public CutId getExecutedCut() {
+    return executor.getExecutedCut();
+  }
+
+  /** Returns the newest cut that a chain has accepted, even if the log lacks its batches. */
+  public CutId findAcceptedCut() {
+    return chains.getChains().stream()
+        .map(chain -> chain.getTip().header().merge().acceptedCut())
+        .reduce(CutId.GENESIS, CutId::selectLater);
   }
 
   /** Keeps the records in memory, since execution reads batches again. It discards appends. */

@@ -5,6 +5,7 @@ import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.Hash;
+import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.storage.disk.DiskFile;
 import io.kestrel.storage.disk.FileNames;
@@ -17,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 
 /** Reads all stored entries in order without changing any file, for export and audit. */
 public final class SegmentScanner {
@@ -139,32 +141,51 @@ public final class SegmentScanner {
   }
 
   /**
-   * Checks every frame of the sealed files that start below {@code end}, without decoding any.
+   * Checks every frame of the whole segments of {@code ledger}, and that their stored Merkle nodes
+   * lead to its own. It decompresses no entry.
    *
-   * @throws VerificationException if a file is damaged or truncated
+   * @throws VerificationException if a file is damaged, truncated or of other entries
    */
-  public static void verifyChecksums(Directory directory, long end) {
+  public static void verifySegments(Directory directory, MerkleFrontier ledger) {
+    SegmentLayout layout = SegmentLayout.DEFAULT;
+    MerkleFrontier stored = new MerkleFrontier();
     SegmentTasks.runTasks(
-        SegmentFile.listSealedFiles(directory).stream()
-            .filter(file -> file.start() < end)
-            .map(file -> new PositionRange(file.start(), file.end()))
-            .toList(),
-        range -> verifyFrames(directory, IntactBlockScanner.formatFileName(range)),
-        _ -> {});
+        SegmentTasks.splitRange(new PositionRange(0, layout.getSegmentStart(ledger.getSize()))),
+        range -> verifyFrames(directory, range),
+        stored::appendSubtree);
+    ledger.forEachNode(
+        (level, index, node) -> {
+          if (level >= layout.segmentLevel() && !node.equals(stored.findNode(level, index))) {
+            throw new VerificationException(
+                "a file from position=%d to position=%d has other entries than the snapshot"
+                    .formatted(index << level, (index + 1) << level));
+          }
+        });
   }
 
-  /** Returns the size of the file. */
-  private static long verifyFrames(Directory directory, String name) {
+  /** Returns the tree of the nodes that the segment's blocks store for themselves. */
+  private static MerkleFrontier verifyFrames(Directory directory, PositionRange segment) {
+    String name = IntactBlockScanner.formatFileName(segment);
+    MerkleFrontier subtree = new MerkleFrontier();
+    int[] lastFrameBytes = {0};
+    Consumer<ByteReader> visitor =
+        frame -> {
+          lastFrameBytes[0] = frame.getRemaining();
+          byte[] nodes =
+              StoredBlock.isBlock(frame) ? StoredBlock.decode(frame).getNodes() : new byte[0];
+          if (nodes.length >= Hash.SIZE) {
+            subtree.appendNode(SegmentLayout.DEFAULT.blockLevel(), Hash.copyFrom(nodes, 0));
+          }
+        };
     try (DiskFile content = directory.openForReading(name)) {
-      int[] lastFrameBytes = {0};
       if (content == null
-          || RecordFile.visitFile(
-                  content, content.getSize(), frame -> lastFrameBytes[0] = frame.getRemaining())
-              != content.getSize()
-          || lastFrameBytes[0] != SegmentTrailer.BODY_BYTES) {
-        throw new VerificationException(name + " fails its checksums, or lacks its trailer");
+          || RecordFile.visitFile(content, content.getSize(), visitor) != content.getSize()
+          || lastFrameBytes[0] != SegmentTrailer.BODY_BYTES
+          || subtree.getSize() != segment.end() - segment.start()) {
+        throw new VerificationException(
+            name + " fails its checksums, or lacks a block or its trailer");
       }
-      return content.getSize();
+      return subtree;
     }
   }
 
