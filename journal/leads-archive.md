@@ -15,6 +15,7 @@ Independent, model-run tests suspected these in 0.4.0 and in the first fixes. Th
 
 | lead | verdict |
 | --- | --- |
+| A replaced voter that was killed before its release stayed unreleased for minutes, on real processes. | It repeats at once, but the test waited for the voter's own report that it had erased its keys, which a dead process cannot make. `member replace` does not wait for that. `JoinProcessTest` now awaits both releases: `wipe its disk` while the voter is dead, and its report after a restart. |
 | A voter with an old disk reports a complete history. | It is complete up to its own ledger's end, and releases nothing: each confirmation names an epoch or a size that it must have executed, and clients count only views of the current epoch. |
 | A removed learner is released without a read-back. | `member remove` refuses a learner, and `member cancel` releases no disk. The learner's own report is [fixed](bugs/release-without-disk-read-back.md). |
 | A fetch whose own read hangs never ends. | Each read of a directory or bucket has a timeout. |

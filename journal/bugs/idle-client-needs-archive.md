@@ -17,6 +17,6 @@ So it affects any client that was idle for longer than the retention.
 
 The proof of any size needs the leaf hashes to its right, so no smaller store on the replicas can supply it. A receipt already moves the state file's ledger without one. The TypeScript client asks for no consistency proof.
 
-**Cost.** The proof was also a check on a cluster with more than f liars. Those can now make every read omit it, by claiming such an outage, so the client would not notice their fork. No test has f false claims, or `--skip-consistency-proof` during an outage.
+**Cost.** The proof was also a check on a cluster with more than f liars. Those can now make every read omit it, by claiming such an outage, so the client would not notice their fork.
 
-**Test.** `ArchiveTest.idleClientReadsWithDefaultSettingsDuringAnOutageOfTheArchive` and `idleClientWithAForeignLedgerReadsOnlyIfItSkipsOneConsistencyProof`.
+**Test.** `ArchiveTest.idleClientReadsWithDefaultSettingsDuringAnOutageOfTheArchive` and `idleClientWithAForeignLedgerReadsOnlyIfItSkipsOneConsistencyProof`. Its other cases have f and f + 1 false claims, and the option and `verifyPrefix` during an outage.

@@ -1,5 +1,7 @@
 package io.kestrel.testkit.network;
 
+import io.kestrel.client.AgreedMembership;
+import io.kestrel.client.Verified;
 import io.kestrel.client.admin.ChangeAssessor;
 import io.kestrel.client.admin.ChangeProgress;
 import io.kestrel.client.admin.MembershipViews;
@@ -51,22 +53,37 @@ public final class Operators {
 
   /**
    * Returns once a removed voter has erased its keys, and f + 1 voters of its cluster confirm that
-   * they store the history.
+   * they store the history. The voter must be running, since it reports the erasure itself.
    */
   public void awaitRelease(ReplicaPlan removed) throws InterruptedException {
+    ClientPool.retryUntil(
+        () -> clients.getOperator(removed.region()).readMembership(),
+        answer ->
+            assessRemoval(removed, answer).state() == ChangeProgress.State.COMPLETED
+                && MembershipViews.findCluster(answer.value().view(), removed.clusterId())
+                    .flatMap(cluster -> MembershipViews.findMember(cluster, removed.getName()))
+                    .isEmpty());
+  }
+
+  /**
+   * Waits as {@code kestrel member replace} does, also for a dead voter, and returns its advice.
+   */
+  public String awaitDiskRelease(ReplicaPlan removed) throws InterruptedException {
+    Verified<AgreedMembership> released =
+        ClientPool.retryUntil(
+            () -> clients.getOperator(removed.region()).readMembership(),
+            answer -> assessRemoval(removed, answer).state() == ChangeProgress.State.COMPLETED);
+    return assessRemoval(removed, released).description();
+  }
+
+  private static ChangeProgress assessRemoval(
+      ReplicaPlan removed, Verified<AgreedMembership> answer) {
     Command removal =
         new Command(
             new Scope.RegionScope(removed.clusterId()),
             0,
             List.of(new MemberOperation.RemoveMember(removed.getName(), true)));
-    ClientPool.retryUntil(
-        () -> clients.getOperator(removed.region()).readMembership(),
-        answer ->
-            ChangeAssessor.assessProgress(removal, 0, answer, List.of()).state()
-                    == ChangeProgress.State.COMPLETED
-                && MembershipViews.findCluster(answer.value().view(), removed.clusterId())
-                    .flatMap(cluster -> MembershipViews.findMember(cluster, removed.getName()))
-                    .isEmpty());
+    return ChangeAssessor.assessProgress(removal, 0, answer, List.of());
   }
 
   public void addRegion(List<ReplicaPlan> voters, String viaRegion) throws InterruptedException {

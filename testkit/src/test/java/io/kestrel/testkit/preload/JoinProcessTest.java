@@ -133,6 +133,10 @@ class JoinProcessTest {
         .isEmpty();
     // The responses add proofs to the blocks, and the files add nodes and indexes.
     assertThat(awaitFetchedBytes(learner)).isLessThan(missingBytes + historyBytes / 10);
+
+    assertThat(operators.awaitDiskRelease(leavingVoter.getPlan())).endsWith("wipe its disk.");
+    leavingVoter.start();
+    operators.awaitRelease(leavingVoter.getPlan());
   }
 
   /** A worker stores the last range before the replica thread logs the end of the backfill. */

@@ -12,23 +12,32 @@ import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
 import io.kestrel.client.state.ClientState;
 import io.kestrel.client.state.ClientStateStore;
+import io.kestrel.core.api.SessionAcceptor;
+import io.kestrel.core.api.call.Failures;
 import io.kestrel.core.store.BalanceIndex;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
+import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.server.ServerHooks;
 import io.kestrel.testkit.disk.SimulatedObjectStore;
+import io.kestrel.testkit.forwarding.ForwardingSink;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Regions move their history to archives, and back. */
@@ -164,6 +173,101 @@ class ArchiveTest extends ArchiveScenarioSteps {
     assertThat(read).isCompleted();
   }
 
+  /** Replicas of 0.4.0 do not say that the proof is unavailable, so only the option helps. */
+  @Test
+  void idleClientOfEarlierReplicasReadsDuringAnOutageOnlyIfItSkipsOneConsistencyProof() {
+    startSmallNetwork(4);
+    var state = new MemoryStateStore();
+    awaitResult(readLedgerHead("early", state, false));
+    for (SimulatedReplica voter : simulation.getVoters(FRANKFURT)) {
+      editReplies(
+          voter,
+          frame ->
+              frame.hasFailure()
+                  ? frame.toBuilder()
+                      .setFailure(frame.getFailure().toBuilder().clearUnprovableSize())
+                      .build()
+                  : frame);
+    }
+    archiveLedgerAndStopStore();
+
+    var strictRead = readLedgerHead("strict", state, false);
+    runUntil("the end of the read", strictRead::isDone);
+
+    assertThatThrownBy(strictRead::join).hasMessageContaining("lacks the entries that prove");
+    assertThat(awaitResult(readLedgerHead("skipping", state, true)).value().size())
+        .isGreaterThan(2_700);
+    assertThat(awaitResult(readLedgerHead("later", state, false)).value().size())
+        .isGreaterThan(2_700);
+  }
+
+  @Test
+  void prefixIsNotVerifiedWithoutItsProofDuringAnOutageOfTheArchive() {
+    startSmallNetwork(4);
+    var state = new MemoryStateStore();
+    long oldSize = awaitResult(readLedgerHead("early", state, false)).value().size();
+    archiveLedgerAndStopStore();
+
+    var read = openBank("idle", state, false).verifyPrefix(new TreeHead(oldSize, Hash.ZERO));
+    runUntil("the end of the read", read::isDone);
+
+    assertThatThrownBy(read::join).hasMessageContaining("lacks the entries that prove");
+  }
+
+  /** The case with f + 1 liars shows that the client hears their claims. */
+  @ParameterizedTest
+  @CsvSource({"0,2,false", "2,4,false", "5,7,false", "0,3,true"})
+  void falseClaimsOfAnOutageWaiveTheProofOnlyBeyondTheFaultTolerance(
+      int firstLiarIndex, int endLiarIndex, boolean isWaived) {
+    startSmallNetwork(7);
+    var state = new MemoryStateStore();
+    long foreignSize = awaitResult(readLedgerHead("early", state, false)).value().size() + 1;
+    state.save(requireNonNull(state.load()).withReadHead(new TreeHead(foreignSize, Hash.ZERO)));
+    growLedger(foreignSize + 20);
+    simulation.getBanks().stopTraffic();
+    simulation.runFor(TIME_TO_VOTE);
+    for (SimulatedReplica liar :
+        simulation.getVoters(FRANKFURT).subList(firstLiarIndex, endLiarIndex)) {
+      Iterator<Boolean> claimsOutage = Stream.iterate(true, claims -> !claims).iterator();
+      editReplies(
+          liar,
+          frame -> {
+            ServerFrame.Builder edited = frame.toBuilder();
+            if (frame.hasEntries() && claimsOutage.next()) {
+              edited.setFailure(Failures.createMissingConsistencyProof(foreignSize, true));
+            } else if (frame.hasEntries()) {
+              edited.getEntriesBuilder().clearConsistencyProof();
+            }
+            return edited.build();
+          });
+      restartReplica(liar);
+      waitUntilVoting(liar);
+    }
+
+    var read = readLedgerHead("idle", state, false);
+    runUntil("the end of the read", read::isDone);
+
+    assertThat(read.isCompletedExceptionally()).as("%s", read).isEqualTo(!isWaived);
+  }
+
+  /** Takes effect at the replica's next start. */
+  private static void editReplies(SimulatedReplica replica, UnaryOperator<ServerFrame> edit) {
+    replica.setHooks(
+        new ServerHooks() {
+          @Override
+          public SessionAcceptor decorateApi(SessionAcceptor api) {
+            return sink ->
+                api.openSession(
+                    new ForwardingSink(sink) {
+                      @Override
+                      public void send(ServerFrame frame) {
+                        super.send(edit.apply(frame));
+                      }
+                    });
+          }
+        });
+  }
+
   private void archiveLedgerAndStopStore() {
     SimulatedObjectStore store = setNewArchive(FRANKFURT);
     growLedger(3_000);
@@ -178,13 +282,16 @@ class ArchiveTest extends ArchiveScenarioSteps {
 
   private CompletableFuture<Verified<Checkpoint>> readLedgerHead(
       String name, ClientStateStore state, boolean skipsProof) {
+    return openBank(name, state, skipsProof).getLedgerHead();
+  }
+
+  private BankClient openBank(String name, ClientStateStore state, boolean skipsProof) {
     Signer signer =
         Signer.create(FastSignatureScheme.INSTANCE, simulation.getKeys().getBankKey(BANK_ID));
     return simulation
         .openCustomConnection(
             name, FRANKFURT, builder -> builder.stateStore(state).skipConsistencyProof(skipsProof))
-        .openBank(BANK_ID, 0, signer)
-        .getLedgerHead();
+        .openBank(BANK_ID, 0, signer);
   }
 
   @Test
