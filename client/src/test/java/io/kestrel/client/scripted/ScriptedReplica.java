@@ -31,6 +31,7 @@ public final class ScriptedReplica {
   private boolean haveBanksStartedMigrated;
   private Function<ClientFrame, @Nullable ServerFrame> callOverride = call -> null;
   private Function<ServerFrame, @Nullable ServerFrame> outputFilter = frame -> frame;
+  private Duration retryReceiptDelay = Duration.ZERO;
   private Duration receiptDelay = Duration.ZERO;
   private Duration sessionDelay = Duration.ZERO;
   private Duration lookupDelay = Duration.ZERO;
@@ -67,6 +68,15 @@ public final class ScriptedReplica {
 
   public void delayReceipts(Duration delay) {
     receiptDelay = delay;
+  }
+
+  /** Sends the receipts of IDs that were recorded before after {@code delay}, in another frame. */
+  public void delayRetryReceipts(Duration delay) {
+    retryReceiptDelay = delay;
+  }
+
+  Duration getRetryReceiptDelay() {
+    return retryReceiptDelay;
   }
 
   /** Makes each later session start after {@code delay}, as after a slow handshake. */

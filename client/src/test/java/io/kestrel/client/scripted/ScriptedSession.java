@@ -52,7 +52,9 @@ import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.time.LocalDate;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -235,16 +237,28 @@ public final class ScriptedSession {
     scheduler.schedule(
         ScriptedCluster.COMMIT_DELAY.toNanos(),
         () -> {
-          List<Long> positions = cluster.commitRequest(request);
-          if (!positions.isEmpty()) {
-            scheduler.schedule(
-                replica.getReceiptDelay().toNanos(),
-                () ->
-                    sendFrame(
-                        ServerFrame.newBuilder()
-                            .setReceipts(proveEntries(call.getCallId(), 0, positions))));
-          }
+          Duration retryDelay = replica.getRetryReceiptDelay();
+          long firstUndelayedPosition = retryDelay.isZero() ? 0 : getLedger().getSize();
+          cluster.commitRequest(request).stream()
+              .collect(Collectors.partitioningBy(position -> position < firstUndelayedPosition))
+              .forEach(
+                  (isDelayed, positions) ->
+                      sendReceipts(
+                          call, positions, isDelayed ? retryDelay : replica.getReceiptDelay()));
         });
+  }
+
+  private void sendReceipts(ClientFrame call, List<Long> positions, Duration delay) {
+    if (!positions.isEmpty()) {
+      network
+          .getScheduler()
+          .schedule(
+              delay.toNanos(),
+              () ->
+                  sendFrame(
+                      ServerFrame.newBuilder()
+                          .setReceipts(proveEntries(call.getCallId(), 0, positions))));
+    }
   }
 
   private ConfigurationProofs readProofs(GetConfigurationProofs call) {

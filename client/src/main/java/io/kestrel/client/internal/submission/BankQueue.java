@@ -77,6 +77,10 @@ public final class BankQueue {
   private boolean isOverloaded;
 
   private long exemptionStartNanos = Long.MIN_VALUE;
+
+  /** When the newest request that has the receipt of a new entry was signed. */
+  private long newestOrderedNanos = Long.MIN_VALUE;
+
   private boolean isSuspended;
   private long suspensionNanos;
   private boolean isLingering;
@@ -227,6 +231,14 @@ public final class BankQueue {
     if (sharesRequest(transfers.get(0).getKind())) {
       exemptionStartNanos = nowNanos + RequestWindow.computeExemptionDelayNanos(transfers.size());
     }
+  }
+
+  void recordOrderedRequest(long signedNanos) {
+    newestOrderedNanos = Math.max(newestOrderedNanos, signedNanos);
+  }
+
+  boolean hasOrderedRequestSince(long signedNanos) {
+    return newestOrderedNanos >= signedNanos;
   }
 
   /** A wait would not make the request of a group or a return larger, so it saves no signature. */

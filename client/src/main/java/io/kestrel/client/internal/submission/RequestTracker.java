@@ -46,6 +46,9 @@ public final class RequestTracker {
   /** Correct voters execute a cut within this time of each other. */
   private static final long OVERTAKING_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
+  /** A quarter of the receipts that a voter queues for one session. */
+  private static final int MAX_PROVING_TRANSFER_COUNT = 32_768;
+
   private final Scheduler scheduler;
   private final SigningContext signing;
   private final Router router;
@@ -61,11 +64,16 @@ public final class RequestTracker {
   /** They load no queue of the cluster, and their outcomes may wait for a backfill. */
   private final Set<SentRequest> expiredRequests = new HashSet<>();
 
+  /** They have left the window before their expiry, and wait for the proofs of old entries. */
+  private final Set<SentRequest> provingRequests = new HashSet<>();
+
+  private int provingTransferCount;
+
   private final Consumer<SentRequest> finishListener = this::onRequestFinished;
   private final RequestWindow window;
   private Runnable capacityListener = () -> {};
 
-  /** The weight of the requests that have not expired. */
+  /** The weight of the requests that neither have expired nor wait only for proofs. */
   private int sendableWeight;
 
   private long backlogLingerNanos;
@@ -115,7 +123,7 @@ public final class RequestTracker {
   }
 
   private int countSendableRequests() {
-    return requests.size() - expiredRequests.size();
+    return requests.size() - expiredRequests.size() - provingRequests.size();
   }
 
   /**
@@ -267,11 +275,12 @@ public final class RequestTracker {
         replaceRequest(request, session);
       } else if (isExpired) {
         expired.add(request);
-        sendableWeight -= expiredRequests.add(request) ? request.getWeight() : 0;
+        boolean wasProving = removeProving(request);
+        sendableWeight -= expiredRequests.add(request) && !wasProving ? request.getWeight() : 0;
         request.releaseBankWindow();
       } else {
-
         unexpired.add(request);
+        releaseIfProving(request);
         if (request.getSignedNanos() + OVERTAKING_MARGIN_NANOS < newestFinishedNanos) {
           request.onOvertaken();
         }
@@ -284,8 +293,10 @@ public final class RequestTracker {
         probeCount++;
       }
     }
-    if (unexpired.size() >= MIN_BACKLOG_REQUEST_COUNT) {
-      long medianAgeNanos = nowNanos - unexpired.get(unexpired.size() / 2).getSignedNanos();
+    List<SentRequest> queued =
+        unexpired.stream().filter(request -> !provingRequests.contains(request)).toList();
+    if (queued.size() >= MIN_BACKLOG_REQUEST_COUNT) {
+      long medianAgeNanos = nowNanos - queued.get(queued.size() / 2).getSignedNanos();
       long excessNanos = Math.max(0, medianAgeNanos - MIN_BACKLOG_AGE_NANOS);
       backlogLingerNanos = Math.min(excessNanos / 2, MAX_BACKLOG_LINGER_NANOS);
     }
@@ -295,6 +306,24 @@ public final class RequestTracker {
     unexpired.removeIf(
         request -> !outages.computeIfAbsent(request.getSession(), ClusterSession::isUnavailable));
     resolver.resolveRequests(unexpired);
+  }
+
+  /** The proofs of old entries load no queue that new transfers need. */
+  private void releaseIfProving(SentRequest request) {
+    if (request.awaitsOnlyProofs()
+        && provingTransferCount + request.getTransferCount() <= MAX_PROVING_TRANSFER_COUNT
+        && !expiredRequests.contains(request)
+        && provingRequests.add(request)) {
+      provingTransferCount += request.getTransferCount();
+      sendableWeight -= request.getWeight();
+      recordLatency(request);
+    }
+  }
+
+  private boolean removeProving(SentRequest request) {
+    boolean wasProving = provingRequests.remove(request);
+    provingTransferCount -= wasProving ? request.getTransferCount() : 0;
+    return wasProving;
   }
 
   /** Only a step of chain time expires such a request, which is no reason to refuse it. */
@@ -330,13 +359,19 @@ public final class RequestTracker {
   private void onRequestFinished(SentRequest request) {
     requests.remove(request);
     newestFinishedNanos = Math.max(newestFinishedNanos, request.getSignedNanos());
-    sendableWeight -= expiredRequests.remove(request) ? 0 : request.getWeight();
+    if (!removeProving(request)) {
+      sendableWeight -= expiredRequests.remove(request) ? 0 : request.getWeight();
+      recordLatency(request);
+    }
+    capacityListener.run();
+  }
+
+  private void recordLatency(SentRequest request) {
     long latencyNanos = scheduler.getMonotonicNanos() - request.getSignedNanos();
     // A longer time is that of an outage, and not of a queue.
     if (latencyNanos < TimeUnit.MILLISECONDS.toNanos(lifetimeMillis)) {
       window.recordOutcome(latencyNanos, request.getWeight());
     }
-    capacityListener.run();
   }
 
   void close() {

@@ -14,6 +14,7 @@ import io.kestrel.client.internal.session.Router;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
+import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.api.Submit;
 import io.kestrel.protocol.entry.EntryKeys;
 import io.kestrel.protocol.entry.EntryKind;
@@ -54,6 +55,9 @@ final class SentRequest {
 
   private final long signedNanos;
 
+  /** Entries below this position were recorded before the request was signed. */
+  private final long signedLedgerSize;
+
   private int sendCount;
   private int failureCount;
   private long nextSendNanos;
@@ -88,6 +92,7 @@ final class SentRequest {
     this.request = request;
     this.submissions = submissions;
     this.signedNanos = scheduler.getMonotonicNanos();
+    this.signedLedgerSize = session.computeLowerBound(ReplicaState::getLedgerSize);
     this.nextDeadlineNanos = signedNanos;
     bank.getWindow().recordSent(request.getTransferCount());
   }
@@ -102,6 +107,18 @@ final class SentRequest {
 
   int getWeight() {
     return RequestWindow.computeWeight(request.getTransferCount());
+  }
+
+  int getTransferCount() {
+    return request.getTransferCount();
+  }
+
+  /**
+   * Returns whether the request has passed the cluster's queues, since it or a later one of its
+   * bank has been ordered. It then waits for the proofs of old entries.
+   */
+  boolean awaitsOnlyProofs() {
+    return sendCount > 0 && failureCount == 0 && bank.hasOrderedRequestSince(signedNanos);
   }
 
   long getSignedNanos() {
@@ -272,6 +289,9 @@ final class SentRequest {
   }
 
   private void acceptReceipt(Receipt receipt) {
+    if (receipt.range().firstPosition() >= signedLedgerSize) {
+      bank.recordOrderedRequest(signedNanos);
+    }
     finishExactMatches(receipt);
     if (isComplete()) {
       return;
