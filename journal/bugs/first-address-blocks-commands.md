@@ -6,9 +6,11 @@
 
 **Cause.** Only a process's [second dial](only-first-address-dialed.md) went on to the next address in time, and the command ended with the first.
 
-**Fix.** The first dial gives each address 4 s, half of the session's timeout. A handshake takes over two round trips, so a link with a longer round trip failed anyway.
+**A first fix** gave each address 4 s in the first dial. A command was still refused if two addresses of a quorum's names dropped packets, and now also if it started in an outage of 4 to 8 s.
 
-**Cost.** Such a command takes 4 s longer. It is still refused if the first two addresses of a quorum's names drop packets; a client that keeps running passes them in its second dial.
-An independent, model-run test found a further cost: a command that starts in an outage of 4 to 8 s is now refused if the voters have host names. That refusal is true, and a retry succeeds, so the fix stays.
+**Fix.** The first dial of a name has no timeout per address. After 2 s without an answer, `HedgedStream` starts a second one beside it, which gives each address 1.5 s, and keeps the one that answers first.
+gRPC itself dials concurrently only with experimental, JVM-wide flags, and its `round_robin` policy would keep a connection to every address.
 
-**Tests.** `GrpcConnectionTest.abandonsAnAddressOfANameEarlyOnlyAfterAnUnansweredDial` now requires the first dial's timeout too.
+**Cost.** A handshake with a host name that takes over 2 s is made twice. One address that drops packets costs 3.5 s, and each further one 1.5 s, so four of them still exceed the 8 s after which a new client must refuse.
+
+**Tests.** `HedgedStreamTest`, and `GrpcConnectionTest.reachesTheThirdAddressOfANameWhoseFirstTwoDropPackets`.

@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -17,7 +18,8 @@ import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -27,6 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the SDK on its own threads, over gRPC and TLS. */
 class GrpcConnectionTest {
@@ -130,33 +133,27 @@ class GrpcConnectionTest {
     }
   }
 
-  /** gRPC dials the next address of a name only after that. */
+  /** A JVM reads its hosts file from a property at its start. */
   @Test
   @EnabledOnOs(OS.LINUX)
-  void abandonsAnAddressOfANameEarlyOnlyAfterAnUnansweredDial() throws Exception {
-    CompletableFuture<String> closeReason = new CompletableFuture<>();
-    try (ServerSocket replica = new ServerSocket(0, 1);
-        Socket first = new Socket("localhost", replica.getLocalPort());
-        Socket second = new Socket("localhost", replica.getLocalPort());
-        GrpcTransport transport =
-            new GrpcTransport(new SigningContext(Ed25519.INSTANCE, Hash.ZERO))) {
-      // Linux drops further SYN packets while these two fill the backlog.
-      assertThat(List.of(first, second)).allMatch(Socket::isConnected);
-      String address = "localhost:" + replica.getLocalPort();
+  void reachesTheThirdAddressOfANameWhoseFirstTwoDropPackets(@TempDir Path directory)
+      throws Exception {
+    Path hostsFile =
+        Files.writeString(
+            directory.resolve("hosts"), "127.0.0.2 voter\n127.0.0.3 voter\n127.0.0.1 voter\n");
+    Process process =
+        new ProcessBuilder(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-Djdk.net.hosts.file=" + hostsFile,
+                "-cp",
+                System.getProperty("java.class.path"),
+                NameDialer.class.getName(),
+                "voter")
+            .redirectErrorStream(true)
+            .start();
 
-      CompletableFuture<String> firstCloseReason = new CompletableFuture<>();
-      transport
-          .getExecutor()
-          .execute(
-              () -> {
-                transport.connect(address, null, createListener(firstCloseReason));
-                transport.connect(address, null, createListener(new CompletableFuture<>())).close();
-                transport.connect(address, null, createListener(closeReason));
-              });
-
-      assertThat(closeReason.get(2, TimeUnit.MINUTES)).contains("timed out after 1500 ms");
-      assertThat(firstCloseReason.get(2, TimeUnit.MINUTES)).contains("timed out after 4000 ms");
-    }
+    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
+        .contains("frame=HELLO");
   }
 
   private static FrameListener createListener(CompletableFuture<String> closeReason) {

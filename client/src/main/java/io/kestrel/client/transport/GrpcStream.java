@@ -38,11 +38,6 @@ final class GrpcStream extends ClientCall.Listener<ServerFrame> implements Frame
   private final Executor eventLoop;
   private final SigningContext signing;
   private final FrameListener listener;
-
-  /** Runs if the caller closes the stream before any frame or error. */
-  private final Runnable unansweredListener;
-
-  private boolean hasReceivedFrame;
   private long bufferedBytes;
   private boolean isClosed;
 
@@ -50,23 +45,20 @@ final class GrpcStream extends ClientCall.Listener<ServerFrame> implements Frame
       ManagedChannel channel,
       Executor eventLoop,
       SigningContext signing,
-      FrameListener listener,
-      Runnable unansweredListener) {
+      FrameListener listener) {
     this.channel = channel;
     this.call = channel.newCall(SessionMethod.DESCRIPTOR, CallOptions.DEFAULT);
     this.eventLoop = eventLoop;
     this.signing = signing;
     this.listener = listener;
-    this.unansweredListener = unansweredListener;
   }
 
   static GrpcStream open(
       ManagedChannel channel,
       Executor eventLoop,
       SigningContext signing,
-      FrameListener listener,
-      Runnable unansweredListener) {
-    GrpcStream stream = new GrpcStream(channel, eventLoop, signing, listener, unansweredListener);
+      FrameListener listener) {
+    GrpcStream stream = new GrpcStream(channel, eventLoop, signing, listener);
     stream.call.start(stream, new Metadata());
     stream.call.request(Integer.MAX_VALUE);
     return stream;
@@ -97,24 +89,13 @@ final class GrpcStream extends ClientCall.Listener<ServerFrame> implements Frame
 
   @Override
   public void close() {
-    if (!isClosed && !hasReceivedFrame) {
-      unansweredListener.run();
-    }
-    closeChannel();
-  }
-
-  private void closeChannel() {
     isClosed = true;
     channel.shutdownNow();
   }
 
   @Override
   public void onMessage(ServerFrame frame) {
-    dispatch(
-        () -> {
-          hasReceivedFrame = true;
-          listener.onFrame(frame);
-        });
+    dispatch(() -> listener.onFrame(frame));
   }
 
   @Override
@@ -133,7 +114,7 @@ final class GrpcStream extends ClientCall.Listener<ServerFrame> implements Frame
   private void reportClosed(String reason) {
     dispatch(
         () -> {
-          closeChannel();
+          close();
           listener.onClosed(reason);
         });
   }

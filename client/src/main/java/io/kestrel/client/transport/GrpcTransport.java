@@ -24,9 +24,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -40,13 +38,12 @@ public final class GrpcTransport implements FrameTransport, AutoCloseable {
   private static final int MAX_FRAME_BYTES = 16 << 20;
   private static final int FLOW_CONTROL_WINDOW_BYTES = 8 << 20;
   private static final int MAX_SSL_CONTEXT_COUNT = 256;
-  private static final int MAX_UNANSWERED_ADDRESS_COUNT = 4_096;
 
   /** gRPC then dials the next address of a host name. It allows for one lost SYN packet. */
-  private static final int NAME_CONNECT_TIMEOUT_MILLIS = 1_500;
+  private static final int HEDGE_CONNECT_TIMEOUT_MILLIS = 1_500;
 
-  /** Half of a session's timeout. A link with a longer round trip completes no handshake in it. */
-  private static final int FIRST_NAME_CONNECT_TIMEOUT_MILLIS = 4_000;
+  /** Netty's default. A session gives up earlier. */
+  private static final int CONNECT_TIMEOUT_MILLIS = 30_000;
 
   /** Lets the channels finish closing; the loop exits once it has been idle for this long. */
   private static final long SHUTDOWN_QUIET_PERIOD_MILLIS = 100;
@@ -59,9 +56,6 @@ public final class GrpcTransport implements FrameTransport, AutoCloseable {
 
   /** By the expected identity key. Creating a context costs more than a handshake. */
   private final Map<@Nullable PublicKey, SslContext> sslContexts = new HashMap<>();
-
-  /** Only their next dial has the short timeout, which a slow link would never meet. */
-  private final Set<String> unansweredAddresses = new HashSet<>();
 
   public GrpcTransport(SigningContext signing) {
     this.signing = signing;
@@ -91,6 +85,22 @@ public final class GrpcTransport implements FrameTransport, AutoCloseable {
   @Override
   public FrameStream connect(
       String address, @Nullable PublicKey identityKey, FrameListener listener) {
+    if (NetUtil.createByteArrayFromIpAddressString(HostPort.parse(address).host()) != null) {
+      return openStream(address, identityKey, listener, CONNECT_TIMEOUT_MILLIS);
+    }
+    return new HedgedStream(
+        createScheduler(),
+        listener,
+        primary -> openStream(address, identityKey, primary, CONNECT_TIMEOUT_MILLIS),
+        hedge -> openStream(address, identityKey, hedge, HEDGE_CONNECT_TIMEOUT_MILLIS));
+  }
+
+  /** {@code connectTimeoutMillis} applies to each address of a host name. */
+  private FrameStream openStream(
+      String address,
+      @Nullable PublicKey identityKey,
+      FrameListener listener,
+      int connectTimeoutMillis) {
     HostPort hostPort = HostPort.parse(address);
     NettyChannelBuilder builder;
     try {
@@ -99,15 +109,9 @@ public final class GrpcTransport implements FrameTransport, AutoCloseable {
       // A certified configuration may list such a voter, which then counts as one that is down.
       return FailedStream.open(eventLoop, listener, "address=" + address + " has an invalid host");
     }
-    int connectTimeoutMillis =
-        unansweredAddresses.remove(address)
-            ? NAME_CONNECT_TIMEOUT_MILLIS
-            : FIRST_NAME_CONNECT_TIMEOUT_MILLIS;
-    if (NetUtil.createByteArrayFromIpAddressString(hostPort.host()) == null) {
-      builder.withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, connectTimeoutMillis);
-    }
     ManagedChannel channel =
         builder
+            .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, connectTimeoutMillis)
             .eventLoopGroup(eventLoopGroup)
             .channelType(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
             .sslContext(getSslContext(identityKey))
@@ -120,14 +124,7 @@ public final class GrpcTransport implements FrameTransport, AutoCloseable {
             .decompressorRegistry(SessionMethod.DECOMPRESSORS)
             .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
             .build();
-    return GrpcStream.open(channel, eventLoop, signing, listener, () -> markUnanswered(address));
-  }
-
-  private void markUnanswered(String address) {
-    if (unansweredAddresses.size() == MAX_UNANSWERED_ADDRESS_COUNT) {
-      unansweredAddresses.clear();
-    }
-    unansweredAddresses.add(address);
+    return GrpcStream.open(channel, eventLoop, signing, listener);
   }
 
   private SslContext getSslContext(@Nullable PublicKey identityKey) {
