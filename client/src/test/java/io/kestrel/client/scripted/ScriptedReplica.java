@@ -84,7 +84,7 @@ public final class ScriptedReplica {
     sessionDelay = delay;
   }
 
-  /** Delays each reply to a look-up of IDs, as a slow link does. */
+  /** Delays each reply to a look-up of IDs or of the status, as a slow link does. */
   public void delayLookups(Duration delay) {
     lookupDelay = delay;
   }

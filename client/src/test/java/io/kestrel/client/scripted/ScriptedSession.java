@@ -155,7 +155,7 @@ public final class ScriptedSession {
     } catch (CallFailedException exception) {
       reply = ServerFrame.newBuilder().setFailure(exception.getFailure());
     }
-    if (reply.hasTransferStatuses() && !replica.getLookupDelay().isZero()) {
+    if ((reply.hasTransferStatuses() || reply.hasOperatorStatus()) && !replica.getLookupDelay().isZero()) {
       ServerFrame.Builder delayed = reply.setCallId(call.getCallId());
       network.getScheduler().schedule(replica.getLookupDelay().toNanos(), () -> sendFrame(delayed));
     } else if (reply.getBodyCase() != ServerFrame.BodyCase.BODY_NOT_SET) {

@@ -11,6 +11,7 @@ import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.GetOperatorStatus;
 import io.kestrel.protocol.api.OperatorStatus;
+import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.membership.Voter;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.HashMap;
@@ -83,11 +84,17 @@ public final class StatusPoll {
   private Optional<ClusterSession> findSettledSession() {
     return Optional.ofNullable(router.findHomeSession())
         .filter(session -> !router.isLocatingHome())
+        .filter(session -> !router.isStarting(session) || isConnected(session))
         .filter(
             session ->
                 scheduler.getMonotonicNanos() - startNanos >= MAX_SETUP_NANOS
                     || ((session.isConfirmed() || session.isUnavailable())
                         && session.getLinks().stream().allMatch(StatusPoll::isSettled)));
+  }
+
+  /** Voters that refuse the operator's key confirm no configuration. */
+  private static boolean isConnected(ClusterSession session) {
+    return session.getLinks().stream().allMatch(ReplicaLink::isResponsive);
   }
 
   private static boolean isSettled(ReplicaLink link) {
@@ -104,9 +111,17 @@ public final class StatusPoll {
             session,
             ClientFrame.newBuilder().setGetOperatorStatus(GetOperatorStatus.getDefaultInstance()),
             links.size(),
-            (link, reply) -> {
-              statuses.put(link, reply.getOperatorStatus());
-              return false;
+            new VoterPoll.Counter() {
+              @Override
+              public boolean addReply(ReplicaLink link, ServerFrame reply) {
+                statuses.put(link, reply.getOperatorStatus());
+                return false;
+              }
+
+              @Override
+              public boolean areVotersLive() {
+                return session.isWritable();
+              }
             })
         .thenApply(
             ignored ->

@@ -254,10 +254,14 @@ public final class Router {
    * only once another region has answered, or after a longer timeout.
    */
   private boolean isRefusing(ClusterSession session) {
-    return session.isUnavailable()
-        && (!session.isConnecting()
-            || tick >= MAX_START_TICK_COUNT
-            || (fallback != null && fallback.isReadable()));
+    return session.isUnavailable() && !isStarting(session);
+  }
+
+  /** Returns whether the session's silence may be due to this process's first connections. */
+  public boolean isStarting(ClusterSession session) {
+    return session.isConnecting()
+        && tick < MAX_START_TICK_COUNT
+        && (fallback == null || !fallback.isReadable());
   }
 
   /**

@@ -25,11 +25,16 @@ public final class VoterPoll {
     default boolean hasLargeReplies() {
       return false;
     }
+
+    /** Returns whether the voters are known to be alive, so that their silence is only a delay. */
+    default boolean areVotersLive() {
+      return false;
+    }
   }
 
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** How many timeouts a poll with large replies may last. */
+  /** How many timeouts a poll with large replies or live voters may last. */
   private static final int MAX_TIMEOUT_COUNT = 20;
 
   private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -115,8 +120,8 @@ public final class VoterPoll {
 
   /** While a correct voter still sends a large reply, a new poll would only queue behind it. */
   private void handleTimeout() {
-    if (counter.hasLargeReplies()
-        && callContext.isOpenApplicationRead()
+    if (((counter.hasLargeReplies() && callContext.isOpenApplicationRead())
+            || (counter.areVotersLive() && !callContext.isFinished()))
         && ++timeoutCount < MAX_TIMEOUT_COUNT
         && attempts.stream().filter(Attempt::isOpen).count()
             >= session.getConfiguration().getWeakQuorumSize()) {
