@@ -152,8 +152,7 @@ class GrpcConnectionTest {
             .redirectErrorStream(true)
             .start();
 
-    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
-        .contains("frame=HELLO");
+    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).contains("frame=HELLO");
   }
 
   private static FrameListener createListener(CompletableFuture<String> closeReason) {

@@ -42,10 +42,7 @@ final class GrpcStream extends ClientCall.Listener<ServerFrame> implements Frame
   private boolean isClosed;
 
   private GrpcStream(
-      ManagedChannel channel,
-      Executor eventLoop,
-      SigningContext signing,
-      FrameListener listener) {
+      ManagedChannel channel, Executor eventLoop, SigningContext signing, FrameListener listener) {
     this.channel = channel;
     this.call = channel.newCall(SessionMethod.DESCRIPTOR, CallOptions.DEFAULT);
     this.eventLoop = eventLoop;
@@ -54,10 +51,7 @@ final class GrpcStream extends ClientCall.Listener<ServerFrame> implements Frame
   }
 
   static GrpcStream open(
-      ManagedChannel channel,
-      Executor eventLoop,
-      SigningContext signing,
-      FrameListener listener) {
+      ManagedChannel channel, Executor eventLoop, SigningContext signing, FrameListener listener) {
     GrpcStream stream = new GrpcStream(channel, eventLoop, signing, listener);
     stream.call.start(stream, new Metadata());
     stream.call.request(Integer.MAX_VALUE);

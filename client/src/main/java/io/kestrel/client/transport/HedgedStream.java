@@ -10,9 +10,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A stream to a host name. gRPC dials its addresses in turn, and no single timeout suits both a slow
- * link and an address that drops packets. So an unanswered dial gets a hedge with a short timeout,
- * and the first of the two that delivers a frame is kept.
+ * A stream to a host name. gRPC dials its addresses in turn, and no single timeout suits both a
+ * slow link and an address that drops packets. So an unanswered dial gets a hedge with a short
+ * timeout, and the first of the two that delivers a frame is kept.
  */
 final class HedgedStream implements FrameStream {
   private static final long HEDGE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);

@@ -51,15 +51,15 @@ import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.RequestHeader;
 import io.kestrel.protocol.transfer.TransferKey;
-import java.time.LocalDate;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** A replica's side of one stream. It answers as api.proto specifies. */
@@ -155,7 +155,8 @@ public final class ScriptedSession {
     } catch (CallFailedException exception) {
       reply = ServerFrame.newBuilder().setFailure(exception.getFailure());
     }
-    if ((reply.hasTransferStatuses() || reply.hasOperatorStatus()) && !replica.getLookupDelay().isZero()) {
+    if ((reply.hasTransferStatuses() || reply.hasOperatorStatus())
+        && !replica.getLookupDelay().isZero()) {
       ServerFrame.Builder delayed = reply.setCallId(call.getCallId());
       network.getScheduler().schedule(replica.getLookupDelay().toNanos(), () -> sendFrame(delayed));
     } else if (reply.getBodyCase() != ServerFrame.BodyCase.BODY_NOT_SET) {
