@@ -12,6 +12,12 @@
 
 An independent, model-run test of that fix found that it rejected the repeats of ordinary paid files, and paid `Total EUR` after one payment in that currency. The errors now spare a recorded row, and the bounds are tighter (`EditedFileTest.repeatsAPaidFileWhoseRowResemblesATotal`).
 
-**Cost.** A payment that resembles a total needs `--control-total`. A total under an unknown label is still paid if its row has the shape of the others, and its sum is as likely as a payment's, or over 1% wrong.
+**Third fix.** A round sum was still paid, and so was a total that sorting had moved up. A row with the exact sum of all other rows, or of its currency's, now stops the file at any position and with any cells.
+A subtotal of three or more rows counts however round it is. So does a last row that lacks only the first or the last amount, as after an insertion outside a formula's range, or that is within 10% of the sum of ten or more rows.
 
-**Test.** `CsvReaderTest.rejectsRowThatMayBeDroppedOrMisread` and `rejectsTotalsWithAccountsInABatch`, `rejectsAPossibleTotalWithAccountsUnderAnyLabel` and `rejectsARowWhoseEmptyAccountsMayRepeatThoseAbove`.
+**Cost.** A payment that resembles a total needs `--control-total`, as the third row of 5, 5 and 10 does.
+
+**What remains.** Under an unknown label, in a row with the shape of the others, two totals are still paid. One is the third of three amounts in the ratio 1:2:3: a payroll of 100, 200 and 300 differs from it only in a name, and the reproducer of [a cancelled row](cancelled-batch-row-paid.md) pays exactly that file.
+The other is a sum that is wrong by more than those bounds, and so has no relation to the other rows. `CsvReaderTest.rejectsATotalThatContinuesAProgression` and `rejectsAWrongTotalUnderAnUnknownLabel` are expected to fail.
+
+**Test.** `CsvReaderTest.rejectsRowThatMayBeDroppedOrMisread` and `rejectsTotalsWithAccountsInABatch`, `rejectsAPossibleTotalWithAccountsUnderAnyLabel`, `rejectsAWrongTotalOfManyRows` and `rejectsARowWhoseEmptyAccountsMayRepeatThoseAbove`.

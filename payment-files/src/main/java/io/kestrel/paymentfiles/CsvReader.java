@@ -106,7 +106,7 @@ final class CsvReader {
         lastLine = line;
       }
     }
-    totals.checkLastPayment();
+    totals.checkWholeFile();
     if (lastRow != null) {
       List<String> cells = lastRow.toList();
       boolean isTerminated =

@@ -1,6 +1,7 @@
 package io.kestrel.paymentfiles;
 
 import static io.kestrel.paymentfiles.TotalsRow.LABEL;
+import static java.util.Objects.requireNonNull;
 
 import io.kestrel.paymentfiles.CsvHeader.Column;
 import java.math.BigDecimal;
@@ -13,11 +14,13 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the valid payments of one CSV file that may be rows of totals whose accounts were filled
  * in. A label can be any text, so it compares a row's amount and cells with those of the rows
- * above. The more the cells differ, the more the amount may differ from their sum.
+ * above. The more the cells differ, the more the amount may differ from their sum. The exact sum of
+ * all other rows counts whatever its cells are, and wherever sorting has put it.
  */
 final class TotalsDetector {
 
@@ -26,6 +29,8 @@ final class TotalsDetector {
     TOTAL_IF_LAST,
     TOTAL
   }
+
+  record Payment(Instruction row, List<String> cells, BigDecimal amount) {}
 
   /** Also finds a label with other words, such as "Total EUR", which a payee's name can be too. */
   private static final Pattern POSSIBLE_LABEL =
@@ -41,18 +46,55 @@ final class TotalsDetector {
   private static final BigDecimal IRREGULAR_ROW_TOLERANCE = new BigDecimal("0.10");
   private static final BigDecimal REGULAR_ROW_TOLERANCE = new BigDecimal("0.01");
 
+  /** From this many rows on, a single payment seldom comes near their sum. */
+  private static final int LONG_FILE_ROW_COUNT = 10;
+
   /** The most decimals of a currency. */
   private static final int SCALE = 4;
 
   /** {@code divisor} is the greatest common divisor of the amounts, at {@link #SCALE}. */
-  private record Sum(int rowCount, BigDecimal total, BigInteger divisor) {
-    static final Sum EMPTY = new Sum(0, BigDecimal.ZERO, BigInteger.ZERO);
+  private record Sum(
+      int rowCount,
+      BigDecimal total,
+      BigInteger divisor,
+      BigDecimal firstAmount,
+      BigDecimal lastAmount,
+      @Nullable Payment largestPayment) {
+    static final Sum EMPTY =
+        new Sum(0, BigDecimal.ZERO, BigInteger.ZERO, BigDecimal.ZERO, BigDecimal.ZERO, null);
 
-    Sum addAmount(BigDecimal amount) {
+    Sum addPayment(Payment payment) {
+      BigDecimal amount = payment.amount;
       return new Sum(
           rowCount + 1,
           total.add(amount),
-          divisor.gcd(amount.movePointRight(SCALE).toBigInteger()));
+          divisor.gcd(amount.movePointRight(SCALE).toBigInteger()),
+          rowCount == 0 ? amount : firstAmount,
+          amount,
+          largestPayment == null || amount.compareTo(largestPayment.amount) > 0
+              ? payment
+              : largestPayment);
+    }
+
+    /** Returns the payment whose amount is the sum of at least two others, and of all, or null. */
+    @Nullable Payment findSumOfOthers() {
+      // Amounts such as 100, 200 and 300 are an ordinary file.
+      boolean isProgression = rowCount == 3 && hasDivisorCount(6) && !hasDivisorCount(7);
+      return rowCount > 2
+              && !isProgression
+              && requireNonNull(largestPayment).amount.multiply(BigDecimal.TWO).compareTo(total)
+                  == 0
+          ? largestPayment
+          : null;
+    }
+
+    /** A formula's range misses a row that was inserted at either of its ends. */
+    boolean omitsOneEnd(BigDecimal amount) {
+      BigDecimal difference = total.subtract(amount);
+      return rowCount > 2
+          && hasDivisorCount(MIN_DIVISOR_COUNT)
+          && amount.compareTo(difference) > 0
+          && (difference.compareTo(firstAmount) == 0 || difference.compareTo(lastAmount) == 0);
     }
 
     boolean isNear(BigDecimal amount, BigDecimal tolerance) {
@@ -87,16 +129,26 @@ final class TotalsDetector {
   }
 
   /** Classifies the next payment, and adds it to the rows above. */
-  Verdict addPayment(List<String> cells, BigDecimal amount) {
+  Verdict addPayment(Payment payment) {
+    List<String> cells = payment.cells;
+    BigDecimal amount = payment.amount;
     String currency = header.getCell(cells, Column.CURRENCY).toUpperCase(Locale.ROOT);
     Sum currencySum = sumsByCurrency.getOrDefault(currency, Sum.EMPTY);
     Features features = updateFeatures(cells);
     Verdict verdict =
         classifyAmount(
             amount, amount.compareTo(overallSum.total) == 0 ? overallSum : currencySum, features);
-    sumsByCurrency.put(currency, currencySum.addAmount(amount));
-    overallSum = overallSum.addAmount(amount);
+    sumsByCurrency.put(currency, currencySum.addPayment(payment));
+    overallSum = overallSum.addPayment(payment);
     return verdict;
+  }
+
+  /** Returns the payments that have the sum of all others, or of the others of their currency. */
+  List<Payment> listSumsOfOthers() {
+    return Stream.concat(Stream.of(overallSum), sumsByCurrency.values().stream())
+        .flatMap(sum -> Stream.ofNullable(sum.findSumOfOthers()))
+        .distinct()
+        .toList();
   }
 
   private Features updateFeatures(List<String> cells) {
@@ -144,14 +196,17 @@ final class TotalsDetector {
     }
     boolean hasId = header.hasColumn(Column.ID) && !hasIdWithoutDigit;
     if (isEqual) {
-      return sum.hasDivisorCount(hasId ? MIN_DIVISOR_COUNT_WITH_ID : MIN_DIVISOR_COUNT)
+      return sum.rowCount > 2
+              || sum.hasDivisorCount(hasId ? MIN_DIVISOR_COUNT_WITH_ID : MIN_DIVISOR_COUNT)
           ? Verdict.TOTAL
           : Verdict.PAYMENT;
     }
     BigDecimal tolerance =
-        features.isIrregular
+        features.isIrregular || sum.rowCount >= LONG_FILE_ROW_COUNT
             ? IRREGULAR_ROW_TOLERANCE
             : hasId || sum.rowCount == 2 ? BigDecimal.ZERO : REGULAR_ROW_TOLERANCE;
-    return sum.isNear(amount, tolerance) ? Verdict.TOTAL_IF_LAST : Verdict.PAYMENT;
+    return sum.isNear(amount, tolerance) || sum.omitsOneEnd(amount)
+        ? Verdict.TOTAL_IF_LAST
+        : Verdict.PAYMENT;
   }
 }

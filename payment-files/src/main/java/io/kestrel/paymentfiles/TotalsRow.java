@@ -19,6 +19,8 @@ final class TotalsRow {
       "(?:sub|zwischen|gesamt|end)?(?:totals?|totale|totaal|totaux|sum|summe|suma|soma|gesamt)";
   static final Pattern LABEL = Pattern.compile("(?i)(grand )?" + LABEL_WORD + ":?");
 
+  private static final String CONFIRMATION_STEP = "pass the sum of all payments as --control-total";
+
   private final CsvHeader header;
   private final SpreadsheetAmounts.@Nullable Separator separator;
   private final InstructionSpool spool;
@@ -115,9 +117,9 @@ final class TotalsRow {
           describeAmbiguity(
               cells, "give it another id than \"%s\", unless that is paid".formatted(id)));
     }
-    TotalsDetector.Verdict verdict = detector.addPayment(cells, amount);
+    TotalsDetector.Verdict verdict = detector.addPayment(new TotalsDetector.Payment(row, cells, amount));
     if (verdict != TotalsDetector.Verdict.PAYMENT && !hasControlTotal) {
-      String error = describeAmbiguity(cells, "pass the sum of all payments as --control-total");
+      String error = describeAmbiguity(cells, CONFIRMATION_STEP);
       if (verdict == TotalsDetector.Verdict.TOTAL) {
         spool.addDeferredError(row, error);
       } else {
@@ -127,8 +129,16 @@ final class TotalsRow {
     }
   }
 
-  /** Adds the error to the spool if the file's last payment may be a total with a wrong sum. */
-  void checkLastPayment() {
+  /**
+   * Adds an error to the spool for each payment that has the sum of the others, and for the last one
+   * if it may be a total with a wrong sum.
+   */
+  void checkWholeFile() {
+    if (!hasControlTotal) {
+      for (TotalsDetector.Payment payment : detector.listSumsOfOthers()) {
+        spool.addDeferredError(payment.row(), describeAmbiguity(payment.cells(), CONFIRMATION_STEP));
+      }
+    }
     if (lastPayment != null && lastPaymentError != null) {
       spool.addDeferredError(lastPayment, lastPaymentError);
     }

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CsvReaderTest {
   private static final String HEADER = "id,from,to,amount,currency\n";
@@ -290,7 +291,17 @@ class CsvReaderTest {
         "name,from,to,amount,currency/Al,1,3,5,EUR/Bo,1,4,6,EUR/Total,1,4,12,EUR/",
         "name,from,to,amount,currency,note/Al,1,3,10,EUR,a/Bo,1,4,20,EUR,b/Razem,1,4,30,EUR,/",
         "name,from,to,amount,currency,note/Al,1,3,10,EUR,a/Bo,1,4,20,EUR,b/Razem,1,4,31,EUR,/",
-        "name,from,to,amount,currency/Al,1,3,51,EUR/Bo,1,3,62,EUR/Cy,1,3,73,EUR/Razem,1,3,185,EUR/"
+        "name,from,to,amount,currency/Al,1,3,51,EUR/Bo,1,3,62,EUR/Cy,1,3,73,EUR/Razem,1,3,185,EUR/",
+        "id,from,to,amount,currency/A1,1,3,1250,EUR/A2,1,3,12.5,EUR/A3,1,3,1262.5,EUR/",
+        "id,from,to,amount,currency,name/A1,1,3,5,EUR,Al/A2,1,3,6,EUR,Bo/A3,1,3,11,EUR,Razem/",
+        "name,from,to,amount,currency/Al,1,3,500,EUR/Bo,1,3,1500,EUR/Razem,1,3,2000,EUR/",
+        "name,from,to,amount,currency/Razem,1,3,2000,EUR/Al,1,3,1000,EUR/Bo,1,3,1000,EUR/",
+        "name,from,to,amount,currency/Al,1,3,5,EUR/Razem,1,3,10,EUR/Zoe,1,3,5,EUR/Yan,2,4,70,USD/",
+        "name,from,to,amount,currency/Razem,1,3,10,EUR/Al,1,3,5,EUR/Bo,2,4,5,USD/",
+        "from,to,amount,currency/1,3,10,EUR/1,3,10,EUR/1,3,10,EUR/1,3,30,EUR/",
+        "name,from,to,amount,currency/Al,1,3,5,EUR/Bo,1,3,5,EUR/Cy,1,3,5,EUR/Razem,1,3,15,EUR/Di,1,3,5,EUR/",
+        "name,from,to,amount,currency/Al,1,3,51,EUR/Bo,1,3,62,EUR/Cy,1,3,73,EUR/Razem,1,3,135,EUR/",
+        "name,from,to,amount,currency/Al,1,3,51,EUR/Bo,1,3,62,EUR/Cy,1,3,73,EUR/Razem,1,3,113,EUR/"
       })
   void rejectsAPossibleTotalWithAccountsUnderAnyLabel(String lines) throws IOException {
     String text = lines.replace('/', '\n');
@@ -304,11 +315,8 @@ class CsvReaderTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "id,from,to,amount,currency/A1,1,3,1250,EUR/A2,1,3,12.5,EUR/A3,1,3,1262.5,EUR/",
-        "id,from,to,amount,currency,name/A1,1,3,5,EUR,Al/A2,1,3,6,EUR,Bo/A3,1,3,11,EUR,Cy/",
         "id,from,to,amount,currency/A1,1,3,5,EUR/A2,1,3,5,EUR/RENT,1,3,5,EUR/",
         "name,from,to,amount,currency/Al,1,3,10,EUR/Bo,1,3,20,EUR/Cy,1,3,30,EUR/",
-        "name,from,to,amount,currency/Al,1,3,500,EUR/Bo,1,3,1500,EUR/Cy,1,3,2000,EUR/",
         "name,from,to,amount,currency/Al,1,3,120,EUR/Bo,1,3,310,EUR/Total,1,3,900,EUR/",
         "id,from,to,amount,currency/A1,1,3,120,EUR/A2,1,3,310,EUR/RENT,1,3,900,EUR/",
         "name,from,to,amount,currency,note/Al,1,3,5,EUR,a/Bo,1,3,6,EUR,b/Cy,1,3,7,EUR,/"
@@ -316,6 +324,47 @@ class CsvReaderTest {
   void acceptsAPaymentThatResemblesTheRowsAbove(String lines) throws IOException {
     assertThat(readTransfers(lines.replace('/', '\n'), lines.startsWith("id") ? null : "payroll"))
         .hasSize(3);
+  }
+
+  @Test
+  void rejectsAWrongTotalOfManyRows() {
+    assertError(
+        "name,from,to,amount,currency\n" + "Al,1,3,100,EUR\n".repeat(20) + "Razem,1,3,1850,EUR\n",
+        "payroll",
+        "line 22",
+        "may be a row of totals");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The file equals an ordinary one of three payments.",
+      withExceptions = AssertionError.class)
+  void rejectsATotalThatContinuesAProgression() {
+    assertError(
+        "name,from,to,amount,currency\nAl,1,3,100,EUR\nBo,1,3,200,EUR\nRazem,1,3,300,EUR\n",
+        "payroll",
+        "may be a row of totals");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The file equals an ordinary one of three payments.",
+      withExceptions = AssertionError.class)
+  void rejectsAWrongTotalUnderAnUnknownLabel() {
+    assertError(
+        "name,from,to,amount,currency\nAl,1,3,51,EUR\nBo,1,3,62,EUR\nRazem,1,3,131,EUR\n",
+        "payroll",
+        "may be a row of totals");
+  }
+
+  @Test
+  void acceptsAscendingAmounts() throws IOException {
+    String rows =
+        IntStream.rangeClosed(1, 30)
+            .mapToObj(amount -> "Payee,1,3," + amount + ",EUR\n")
+            .collect(Collectors.joining());
+
+    assertThat(readTransfers("name,from,to,amount,currency\n" + rows, "payroll")).hasSize(30);
   }
 
   @ParameterizedTest
