@@ -14,12 +14,15 @@
 A first search of each possible bank ID missed later payments and high IDs, and its reads starved a gateway. The replicas now answer `NextIncomingPayment`: the next payer with a payment to this bank under a key.
 
 - A UETR that names one payment from before the directory's last change decides, and is bound too. So does a position in a resend, and a match whose details and agents have the entry's hashes.
-- A `TxId` alone is `PDNG` if another bank's such payment has an equal transaction, or the binding of that agent and `TxId`, which is each binding's alternate ID. Without that binding, so is a pacs.002 if such a reservation was answered, and the directory changed after its own was made.
+- A `TxId` alone is `PDNG` if another bank's such payment has an equal transaction, or the binding of that agent and `TxId`, which is each binding's alternate ID. Without that binding, so is a pacs.002 if such a reservation was answered.
 
 A further such test showed that any change of the directory let a wrong position or agent pass, and held a return because another bank's equal `TxId` had one. An execution now counts only if no agent that its payer still has was bound before it (`unrelatedChangeOfTheDirectoryAltersNoFollowUp`, `answerByUetrAfterTheBicMovesBindsItsAgent`).
 
-**What remains.** A pacs.002 that only 0.4.0 executed, and that is resent by `TxId` alone with a new `MsgId` after the move, can still end a reservation that the new bank made after the directory's last change. It equals a first answer to that, and nothing in the ledger names its agent. Holding all such answers would stop banks whose `TxId`s are counters.
+**Third fix.** A pacs.002 that only 0.4.0 executed, resent by `TxId` alone with a new `MsgId` after the move, still ended a reservation that the new bank made after the directory's last change. It equals a first answer to that reservation, so both are now `PDNG` until they name the position or the UETR.
+The hold needs another bank's reservation with that `TxId` from before the directory's last change, and without a binding. That reservation was answered, or else a message of 0.4.0 made it, since a late or failed answer cannot be found. A pacs.002 of this release always has a binding, so banks whose `TxId`s are counters are held only for numbers that were answered in another way.
+
+**What remains.** A late or failed answer of 0.4.0 to a reservation that this release or a JSON call made leaves nothing that a resend with a new `MsgId` can find.
 
 **Cost.** One more entry and one more round of ordering for each transaction of a pacs.004 or pacs.002. One by `TxId` alone, a refused one and a failed match take at least one more read, and are `PDNG` until f + 1 voters of the home have this release.
 
-**Test.** `Iso20022Test.repeatedFollowUpsKeepTheirOriginalsAfterTheBicMoves`, `unboundAnswerCommitsNoOtherBanksReservationAfterTheBicMoves`, `unboundReturnActsOnNoLaterPaymentOfTheBicsNewBank` and `rewordedFollowUpsActOnNoOtherBanksPaymentAfterTheBicMoves`.
+**Test.** `Iso20022Test.repeatedFollowUpsKeepTheirOriginalsAfterTheBicMoves`, `unboundAnswerCommitsNoOtherBanksReservationAfterTheBicMoves`, `unboundAnswerCommitsNoReservationThatTheBicsNewBankMadeSince`, `unboundReturnActsOnNoLaterPaymentOfTheBicsNewBank` and `rewordedFollowUpsActOnNoOtherBanksPaymentAfterTheBicMoves`.

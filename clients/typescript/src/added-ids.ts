@@ -4,7 +4,7 @@ import { Batcher } from "./batcher.js";
 import { decodeTransferEntry } from "./entry.js";
 import { useFile } from "./id-log.js";
 import type { Outcome } from "./submission.js";
-import { listKeys, type Item } from "./transfer.js";
+import { createItem, Kind, listKeys, NO_CONTENT, type Item } from "./transfer.js";
 
 /** A recovery count, a bank ID, an added ID, whether it is a UETR, and the first entry's ID and position. */
 const LINE = /^(\d+) (\d+) ([0-9a-f]{32}) (true|false) ([0-9a-f]{32}) (\d+);$/gm;
@@ -50,6 +50,13 @@ export class AddedIds {
           ]
         : [];
     });
+  }
+
+  /** Returns a cancellation for each added ID, which becomes a duplicate entry of its payment. */
+  listLinkCancellations(): Item[] {
+    return [...this.earlierLinks.keys()].flatMap((id) =>
+      this.listLinks(createItem({ ...NO_CONTENT, id, confirmNew: true }, Kind.Cancellation)),
+    );
   }
 
   /** Returns once the IDs that `items` have added, by their `outcomes`, are durable. */

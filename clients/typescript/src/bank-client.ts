@@ -136,6 +136,20 @@ export class BankClient {
     return (await this.runCall([item], timeoutMillis, false))[0]!;
   }
 
+  /**
+   * Records again each ID that a resend with this state file added to a payment that a recovery has
+   * kept. Until then, a client with another state file may pay under that ID. After an error, repeat it.
+   */
+  async restoreAddedIds(timeoutMillis = 30_000): Promise<void> {
+    const detail = await this.submitLinks(
+      this.addedIds.listLinkCancellations(),
+      () => timeoutMillis,
+    );
+    if (detail !== undefined) {
+      throw new Error(detail);
+    }
+  }
+
   /** Ends the open calls, and returns once they have their outcomes. */
   async close(): Promise<void> {
     this.isClosed = true;
@@ -159,16 +173,25 @@ export class BankClient {
     }
     const deadlineMillis = performance.now() + timeoutMillis;
     const getRemainingMillis = () => Math.max(0, deadlineMillis - performance.now());
-    for (let start = 0; start < links.length; start += MAX_TRANSFER_COUNT) {
-      const page = links.slice(start, start + MAX_TRANSFER_COUNT);
-      for (const outcome of await this.runSubmission(page, getRemainingMillis(), true)) {
+    const detail = await this.submitLinks(links, getRemainingMillis);
+    return detail === undefined
+      ? this.runSubmission(keyedItems, getRemainingMillis(), isResubmission)
+      : items.map(() => ({ status: "unknown", detail }));
+  }
+
+  /** Returns why one of `links` has no receipt, if there is such a link. */
+  private async submitLinks(
+    links: Item[],
+    getTimeoutMillis: () => number,
+  ): Promise<string | undefined> {
+    for (const page of splitLinks(links)) {
+      for (const outcome of await this.runSubmission(page, getTimeoutMillis(), true)) {
         if ("detail" in outcome) {
-          const detail = `an ID was not linked to its payment from before the recovery: ${outcome.detail}`;
-          return items.map(() => ({ status: "unknown", detail }));
+          return `an ID was not linked to its payment from before the recovery: ${outcome.detail}`;
         }
       }
     }
-    return this.runSubmission(keyedItems, getRemainingMillis(), isResubmission);
+    return undefined;
   }
 
   private async runSubmission(
@@ -245,6 +268,25 @@ export class BankClient {
     );
     return ids.length === 0 ? new Set() : this.sentIds.refuseIds(ids);
   }
+}
+
+/** A submission's keys must be distinct, and the links of one payment share its ID. */
+function splitLinks(links: Item[]): Item[][] {
+  const pages: Item[][] = [];
+  const firstIds = new Set<string | undefined>();
+  for (const link of links) {
+    if (
+      pages.length === 0 ||
+      firstIds.size === MAX_TRANSFER_COUNT ||
+      firstIds.has(link.alternateId)
+    ) {
+      pages.push([]);
+      firstIds.clear();
+    }
+    firstIds.add(link.alternateId);
+    pages.at(-1)!.push(link);
+  }
+  return pages;
 }
 
 function omitTxId(item: Item): Item {

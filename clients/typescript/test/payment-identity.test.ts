@@ -85,6 +85,27 @@ for (const [keptId, addedId] of [
   });
 }
 
+test("restores the void added IDs of one payment in the ledger", async () => {
+  const addedIds = [second, "0c".repeat(16)];
+  assert.equal(await submitPayment(first), "saved 0");
+  const keptKeys = new Set(region.ledger.keys());
+  for (const alternateId of addedIds) {
+    assert.equal(await submitPayment(first, { alternateId }), "saved 0");
+  }
+  const keys = [...region.ledger.keys()];
+  await client.close();
+  keys.filter((key) => !keptKeys.has(key)).forEach((key) => region.ledger.delete(key));
+  client = region.openRecoveredClient();
+
+  await client.restoreAddedIds();
+
+  assert.deepEqual([...region.ledger.keys()], keys);
+  for (const id of addedIds) {
+    assert.equal(await submitPayment(id), "saved 0");
+  }
+  assert.equal(region.paymentCount, 1);
+});
+
 test("cancelling the keys of a conflict is a conflict, in either order", async () => {
   assert.equal(await submitPayment(first), "saved 0");
   assert.equal(await submitPayment(first, { alternateId: second, amount: 900n }), "conflict 0");

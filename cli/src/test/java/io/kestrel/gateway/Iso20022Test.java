@@ -548,6 +548,37 @@ class Iso20022Test {
   }
 
   @Test
+  void unboundAnswerCommitsNoReservationThatTheBicsNewBankMadeSince() throws IOException {
+    network.executeCommand(List.of(createEntry(4, "GGGGDEF0", 400L)));
+    String payment =
+        addTransactionId(createMessage("pacs008", UUID.randomUUID()), "SINCE")
+            .replaceAll("<UETR>.*", "")
+            .replace("AAAA", "GGGG");
+    String position =
+        listValues(assertFile(4, payment, 0, "ACSP", "--reserve-for=1h"), "ClrSysRef").getFirst();
+    assertThat(network.runAsBank(2, "reservation", "commit", position).exitCode()).isZero();
+    network.executeCommand(
+        List.of(
+            createEntry(4, "HHHHDEF0", 400L),
+            createEntry(1, "AAAADEF0 USABA:011104238 GGGGDEF0", 100L, 101L)));
+    String laterPosition =
+        listValues(assertFile(1, payment, 0, "ACSP", "--reserve-for=1h"), "ClrSysRef").getFirst();
+    String answer =
+        createMessage("pacs002", UUID.randomUUID())
+            .replaceAll("<OrgnlTxId>.*", "<OrgnlTxId>SINCE</OrgnlTxId>")
+            .replace("AAAA", "GGGG");
+
+    assertFile(2, answer, 1, "PDNG RC01");
+
+    assertFile(1, payment, 0, "ACSP", "--reserve-for=1h");
+    assertFile(
+        2,
+        answer.replace("</TxSts>", "</TxSts><ClrSysRef>" + laterPosition + "</ClrSysRef>"),
+        0,
+        "ACSC");
+  }
+
+  @Test
   void unrelatedChangeOfTheDirectoryAltersNoFollowUp() throws IOException {
     network.executeCommand(List.of(createEntry(4, "WWWWDEF0", 400L)));
     String payment =

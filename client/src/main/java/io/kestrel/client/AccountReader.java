@@ -24,6 +24,8 @@ import io.kestrel.protocol.receipt.SettlementQuery;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.HashMap;
+import java.util.stream.Stream;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -278,6 +280,11 @@ public abstract sealed class AccountReader extends PrincipalClient
       int bankId, List<UUID> ids, BiFunction<LookupResults, UUID, Optional<T>> find) {
     List<UUID> keys = copyLookupIds(ids);
     keys.forEach(PaymentKeys::requireUnreserved);
+    // A recovery may have voided the entry that added a key to a kept payment.
+    Map<UUID, UUID> firstIds = new LinkedHashMap<>();
+    keys.forEach(
+        id -> firstIds.computeIfAbsent(id, key -> core.getAddedIdLinker().findFirstId(bankId, key)));
+    List<UUID> followedKeys = Stream.concat(keys.stream(), firstIds.values().stream()).toList();
     return runRead(
         (callContext, head) -> {
           LookupResults results = new LookupResults(mayHaveHistory());
@@ -286,12 +293,14 @@ public abstract sealed class AccountReader extends PrincipalClient
                   results,
                   prefix ->
                       core.getTransferReads()
-                          .followKeys(callContext, prefix, bankId, keys, results))
+                          .followKeys(callContext, prefix, bankId, followedKeys, results))
               .thenApply(
                   answer -> {
                     Map<UUID, T> values = new HashMap<>();
                     keys.forEach(
-                        key -> find.apply(results, key).ifPresent(value -> values.put(key, value)));
+                        key -> find.apply(results, key)
+ .or(() -> Optional.ofNullable(firstIds.get(key)).flatMap(firstId -> find.apply(results, firstId)))
+ .ifPresent(value -> values.put(key, value)));
                     return answer.withValue(values);
                   });
         });

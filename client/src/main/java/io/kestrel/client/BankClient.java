@@ -36,6 +36,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Submits one bank's transfers, and reads its accounts. */
@@ -261,6 +262,47 @@ public final class BankClient extends AccountReader {
                 "bankId=%d has no key policy, and a recovery may have voided its choice; run 'kestrel bank migrate', with --uetr-only if the bank reuses its TxIds"
                     .formatted(getBankId())))
         : migrateBank(keyPolicy);
+  }
+
+  /**
+   * Records again each ID that a resend with this state file added to a payment, if a recovery has
+   * kept the payment and voided that entry. Until then, a client with another state file would pay
+   * under that ID. It moves no money. After a failure, call it again.
+   */
+  public CompletableFuture<Void> restoreAddedIds() {
+    List<Transfer> links = core.getAddedIdLinker().listLinkCancellations(getBankId());
+    BankClient client = withKeyPolicy(KeyPolicy.UETR_AND_TX_ID).withConfirmedNew();
+    int pageSize = MAX_LOOKUP_COUNT / Transfer.MAX_KEY_COUNT;
+    CompletableFuture<Void> result = CompletableFuture.completedFuture(null);
+    for (int start = 0; start < links.size(); start += pageSize) {
+      List<Transfer> page = links.subList(start, Math.min(links.size(), start + pageSize));
+      result = result.thenCompose(ignored -> client.submitMissingLinks(page));
+    }
+    return result;
+  }
+
+  private CompletableFuture<Void> submitMissingLinks(List<Transfer> links) {
+    List<UUID> keys =
+        links.stream().flatMap(link -> Stream.of(link.id(), link.alternateId())).distinct().toList();
+    return findEntries(keys)
+        .thenCompose(
+            entries ->
+                CompletableFuture.allOf(
+                    links.stream()
+                        .filter(link -> !entries.value().containsKey(link.id()))
+                        .filter(link -> entries.value().containsKey(link.alternateId()))
+                        .map(link -> submit(link).thenAccept(BankClient::requireRecordedLink))
+                        .toArray(CompletableFuture[]::new)));
+  }
+
+  private static void requireRecordedLink(Outcome outcome) {
+    if (outcome instanceof Outcome.Refused refused) {
+      throw createFailure(refused.code(), refused.detail());
+    }
+    if (outcome instanceof Outcome.Unknown unknown) {
+      throw createFailure(
+          ErrorCode.DEADLINE_EXCEEDED, "an added ID has no receipt: " + unknown.detail());
+    }
   }
 
   /** Returns whether a recovery may have voided the bank's choice of a key policy. */

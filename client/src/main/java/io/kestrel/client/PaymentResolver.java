@@ -2,7 +2,7 @@ package io.kestrel.client;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.kestrel.client.internal.legacy.LegacyClaims;
+import io.kestrel.protocol.transfer.LegacyClaims;
 import io.kestrel.client.internal.legacy.LegacyReferences;
 import io.kestrel.client.internal.lookup.PaymentComparison;
 import io.kestrel.protocol.entry.ResultCode;

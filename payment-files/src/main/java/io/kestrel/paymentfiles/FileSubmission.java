@@ -7,7 +7,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentResolver;
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.client.internal.legacy.LegacyClaims;
+import io.kestrel.protocol.transfer.LegacyClaims;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.HexadecimalTxIds;
 import io.kestrel.paymentfiles.iso20022.RefusalException;

@@ -121,10 +121,14 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
     return payments.getFirst();
   }
 
-  /** A bank that keys on UETRs alone may reuse a TxId that a release before 0.4.0 has paid. */
+  /**
+   * A bank that keys on UETRs alone may reuse a TxId that a release before 0.4.0 has paid. Such a
+   * release also paid several UETRs with one TxId, in any order.
+   */
   private static boolean isReusedTxId(TransferReceipt uetrPayment, TransferReceipt txIdPayment) {
     return uetrPayment.getTransfer().alternateId() == null
-        && txIdPayment.getPosition() < uetrPayment.getPosition()
+        && (txIdPayment.getPosition() < uetrPayment.getPosition()
+            || LegacyReferences.mayBeDerived(uetrPayment.getTransfer()))
         && LegacyReferences.mayBeDerived(txIdPayment.getTransfer());
   }
 

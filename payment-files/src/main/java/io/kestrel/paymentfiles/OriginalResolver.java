@@ -8,6 +8,8 @@ import io.kestrel.command.CommandFailure;
 import io.kestrel.paymentfiles.iso20022.RefusalException;
 import io.kestrel.paymentfiles.iso20022.TransactionStatus.State;
 import io.kestrel.protocol.entry.Entry;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.transfer.TransactionHashes;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
@@ -122,20 +124,20 @@ record OriginalResolver(
   private boolean hasUnboundExecution(TransferReceipt other) {
     UUID id = idDeriver.apply(other);
     TransferReceipt execution = incoming.ledger().findEntries(List.of(id)).get(id);
-    return execution != null && !hasListedBinding(other, execution);
+    return execution != null && !hasListedBinding(other, execution.getPosition());
   }
 
-  private boolean hasListedBinding(TransferReceipt original, TransferReceipt execution) {
+  private boolean hasListedBinding(TransferReceipt original, long endPosition) {
     return bindings.hasListedBinding(
         original.getEntry().getPayerBankId(),
         requireNonNull(followUp.ids().findTransactionKey()),
-        execution.getPosition());
+        endPosition);
   }
 
   /**
-   * The ID of a pacs.002 depends on its MsgId, so without a binding any answer to {@code other} may
-   * be this one. That counts only across a change of the directory during {@code current}, since
-   * banks often have equal TxIds.
+   * The ID of a pacs.002 depends on its MsgId, so any answer to {@code other} without a binding may
+   * be this one. A late or failed answer leaves no entry that leads from the reservation, so it is
+   * assumed for each reservation that a message of release 0.4.0 made.
    */
   private boolean mayHaveNamedPayment(
       UUID agentKey, TransferReceipt other, @Nullable TransferReceipt current) {
@@ -145,11 +147,17 @@ record OriginalResolver(
     }
     if (followUp.returnedAmount() != null
         || current == null
-        || !incoming.router().hasChangedSince(current.getPosition())) {
+        || other.getResult() != ResultCode.RESERVED) {
       return false;
     }
     TransferReceipt end = incoming.readLatestEntry(other);
-    return end.getTransfer().getKind().isSubmittedByPayee() && !hasListedBinding(other, end);
+    if (end.getTransfer().getKind().isSubmittedByPayee()) {
+      return !hasListedBinding(other, end.getPosition());
+    }
+    UUID fileHash = other.getTransfer().fileHash();
+    return fileHash != null
+        && !TransactionHashes.hasMarker(fileHash)
+        && !hasListedBinding(other, Long.MAX_VALUE);
   }
 
   private TransferReceipt getOriginalOfBank(int payerBankId) {

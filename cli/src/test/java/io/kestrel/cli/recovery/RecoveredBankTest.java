@@ -52,12 +52,16 @@ class RecoveredBankTest {
       old.admitBank(3, "revoked", "lagos", "--account=5", "--credit-limit=unlimited");
       old.admitBank(4, "suspended", "lagos", "--account=6", "--credit-limit=unlimited");
       old.admitBank(5, "sdk", "lagos", "--account=7", "--count=2", "--credit-limit=unlimited");
+      old.admitBank(6, "resender", "lagos", "--account=9", "--credit-limit=unlimited");
       old.runApprovedCommand("bank", "suspend", 4);
       old.runApprovedCommand("bank", "add-key", 3, "--key", old.createKey("replacement"));
       assertSuccess(submitPayment(old, "--tx-id=T1", "--receipt-file=" + getFile("first")));
       assertSuccess(submitPayment(old, "--tx-id=T2"));
+      assertSuccess(submitPayment(old, "--tx-id=T4"));
       assertSuccess(submitPayment(old, "--id=" + new UUID(1, 3)));
       assertSuccess(submitPayment(old, "--tx-id=KEPT", "--id=" + new UUID(1, 4)));
+      assertSuccess(submitAsResender(old, "resender", "--tx-id=R1"));
+      assertSuccess(submitAsResender(old, "resender", "--id=" + new UUID(4, 2)));
       long size = settleGroup(old, "kept");
       assertThat(
               Polling.waitUntil(
@@ -84,6 +88,9 @@ class RecoveredBankTest {
       assertSuccess(submitPayment(old, "--id=KEPT"));
       assertSuccess(submitPayment(old, "--tx-id=VOID", "--id=" + new UUID(1, 5)));
       assertSuccess(submitPayment(old, "--id=VOID"));
+      assertSuccess(submitAsResender(old, "resender", "--tx-id=R1", "--id=" + new UUID(4, 1)));
+      assertSuccess(submitAsResender(old, "resender", "--tx-id=R2", "--id=" + new UUID(4, 2)));
+      assertSuccess(submitPayment(old, "--tx-id=T4", "--id=" + new UUID(1, 6)));
       settleGroup(old, "lost");
       assertSuccess(runAs(old, "other", "bank", "migrate", "--uetr-only"));
       assertSuccess(runAs(old, "sdk", "bank", "migrate", "--uetr-only"));
@@ -94,7 +101,7 @@ class RecoveredBankTest {
       next = RecoverCommandTest.createSuccessor(old, directory.resolve("next"));
       try (Stream<Path> files = Files.list(directory)) {
         for (Path file : files.toList()) {
-          if (file.getFileName().toString().matches("(other|revoked|sdk)\\.toml.*")) {
+          if (file.getFileName().toString().matches("(other|revoked|sdk|resender)\\.toml.*")) {
             Files.copy(file, next.getFile(file.getFileName().toString()));
           }
         }
@@ -102,7 +109,7 @@ class RecoveredBankTest {
       RecoverCommandTest.startRecoveredNetwork(
           old, next, getFile("disk"), "--receipt=" + getFile("kept.receipt"));
     }
-    for (String profile : List.of("bank", "other", "revoked", "sdk", "operator")) {
+    for (String profile : List.of("bank", "other", "revoked", "sdk", "resender", "operator")) {
       assertSuccess(runAs(next, profile, "recover", "adopt"));
     }
     assertSuccess(runAs(next, "operator", "status", "--wait", "2m"));
@@ -158,8 +165,30 @@ class RecoveredBankTest {
   }
 
   @Test
+  void lookupOfAVoidAddedIdFindsItsPayment() {
+    CommandResult lookup = runAs(next, "bank", "transfer", "get", "--id=" + new UUID(1, 6));
+
+    assertSuccess(lookup);
+    assertThat(lookup.output())
+        .isEqualTo(runAs(next, "bank", "transfer", "get", "--id=T4").output());
+  }
+
+  @Test
+  void migrationCommandRestoresVoidAddedIdsForEveryMachine() throws IOException {
+    Files.copy(next.getFile("resender.toml"), next.getFile("second.toml"));
+    String balanceBefore = readPayeeBalance();
+
+    assertSuccess(runAs(next, "resender", "bank", "migrate"));
+
+    assertSuccess(submitAsResender(next, "second", "--id=" + new UUID(4, 1)));
+    assertSuccess(submitAsResender(next, "second", "--tx-id=R2"));
+    assertSuccess(submitAsResender(next, "second", "--tx-id=R2", "--id=" + new UUID(4, 2)));
+    assertThat(readPayeeBalance()).isEqualTo(balanceBefore);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "Neither the new network nor this state file knows the added ID.",
+      value = "Only the resend's state file knows the added ID, and it has not restored that.",
       withExceptions = AssertionError.class)
   void retryByAVoidAddedIdFromAnotherMachinePaysNothing() throws IOException {
     Path profile = Files.copy(next.getFile("bank.toml"), next.getFile("standby.toml"));
@@ -307,12 +336,22 @@ class RecoveredBankTest {
   }
 
   private static CommandResult submitPayment(EmbeddedNetwork network, String... options) {
+    return submitFromAccount(network, "bank", 1, options);
+  }
+
+  private static CommandResult submitAsResender(
+      EmbeddedNetwork network, String owner, String... options) {
+    return submitFromAccount(network, owner, 9, options);
+  }
+
+  private static CommandResult submitFromAccount(
+      EmbeddedNetwork network, String owner, long account, String... options) {
     return runAs(
         network,
-        "bank",
+        owner,
         Stream.concat(
                 Stream.of(
-                    "transfer", "submit", "--from=1", "--to=2", "--amount=1.00", "--currency=EUR"),
+                    "transfer", "submit", "--from=" + account, "--to=2", "--amount=1.00", "--currency=EUR"),
                 Stream.of(options))
             .toArray());
   }

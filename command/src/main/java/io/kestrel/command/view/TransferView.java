@@ -1,7 +1,7 @@
 package io.kestrel.command.view;
 
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.client.internal.legacy.LegacyClaims;
+import io.kestrel.protocol.transfer.LegacyClaims;
 import io.kestrel.command.AccountNumberSerializer;
 import io.kestrel.command.Amounts;
 import io.kestrel.protocol.crypto.Hash;

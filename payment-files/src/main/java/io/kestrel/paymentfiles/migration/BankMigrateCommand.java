@@ -83,6 +83,7 @@ public final class BankMigrateCommand implements Callable<Integer> {
       if (policy == KeyPolicy.UETR_ONLY) {
         new KeyPolicyFile(connection.getProfile()).recordChoice(connection.getNetworkId());
       }
+      bank.restoreAddedIds().join();
       long position = identity.migrationPosition();
       Path directory = position == 0 ? null : buildIndex(connection, position);
       Path resendIndexFile = directory == null ? null : writeResendIndex(connection, directory);

@@ -2,7 +2,7 @@ package io.kestrel.paymentfiles.migration;
 
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.client.internal.legacy.LegacyClaims;
+import io.kestrel.protocol.transfer.LegacyClaims;
 import io.kestrel.paymentfiles.TransferIds;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.file.PrivateFiles;

@@ -3,7 +3,7 @@ package io.kestrel.paymentfiles.migration;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.client.internal.legacy.LegacyClaims;
+import io.kestrel.protocol.transfer.LegacyClaims;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.HexadecimalTxIds;
 import io.kestrel.paymentfiles.TransferIds;

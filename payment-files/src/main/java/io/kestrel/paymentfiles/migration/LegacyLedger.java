@@ -3,7 +3,7 @@ package io.kestrel.paymentfiles.migration;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.client.internal.legacy.LegacyClaims;
+import io.kestrel.protocol.transfer.LegacyClaims;
 import io.kestrel.paymentfiles.LedgerClient;
 import java.util.Collection;
 import java.util.HashMap;

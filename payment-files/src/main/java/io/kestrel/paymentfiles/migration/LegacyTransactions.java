@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.client.internal.legacy.LegacyClaims;
+import io.kestrel.protocol.transfer.LegacyClaims;
 import io.kestrel.client.internal.lookup.PaymentComparison;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.paymentfiles.FileOptions;

@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -191,6 +192,26 @@ final class BankMigrationTest extends PaymentScenario {
         .isTrue();
     assertThat(await(payee.findNextIncomingPayment(1, UETR)).value()).isEmpty();
     assertThat(await(bank.findIncomingPayment(0, UETR)).value()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(KeyPolicy.class)
+  void findsACreditByItsClaimedTxIdUnlessThePayerReusesTxIds(KeyPolicy policy) {
+    recordClaim(TX_ID, "alias/" + UETR);
+    assertSaved(submitTransfer(createPayment(UETR, null)), OK);
+    recordClaim(OTHER_TX_ID, "alias/" + OTHER_TX_ID);
+    activateLatestRules();
+    await(bank.migrateBank(policy));
+    assertConflict(submitTransfer(createPayment(OTHER_UETR, TX_ID)));
+    BankClient payee = simulation.getBanks().getClient(1);
+
+    assertThat(
+            await(payee.findIncomingPayment(0, TX_ID))
+                .value()
+                .map(credit -> credit.getTransfer().id()))
+        .isEqualTo(policy == KeyPolicy.UETR_ONLY ? Optional.empty() : Optional.of(UETR));
+    assertThat(await(payee.findIncomingPayment(0, OTHER_UETR)).value()).isEmpty();
+    assertThat(await(payee.findIncomingPayment(0, OTHER_TX_ID)).value()).isEmpty();
   }
 
   @Test

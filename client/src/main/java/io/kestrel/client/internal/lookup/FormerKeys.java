@@ -4,7 +4,7 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.PaymentResolver;
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.client.internal.legacy.LegacyClaims;
+import io.kestrel.protocol.transfer.LegacyClaims;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.List;

@@ -39,6 +39,26 @@ public final class AddedIdLinker {
     }
   }
 
+  /** Returns the first ID of the kept payment to which a resend added {@code id}, or null. */
+  public @Nullable UUID findFirstId(int bankId, UUID id) {
+    AddedIdLog.Link link = linksByKey.get(TransferKey.create(bankId, id));
+    return link == null ? null : link.firstId();
+  }
+
+  /**
+   * Returns a cancellation for each ID that was added to a kept payment. Its alternate ID is that
+   * payment's, so it becomes a duplicate entry.
+   */
+  public List<Transfer> listLinkCancellations(int bankId) {
+    return linksByKey.entrySet().stream()
+        .filter(pair -> pair.getKey().bankId() == bankId)
+        .map(
+            pair ->
+                Transfer.createCancellation(new UUID(pair.getKey().idHigh(), pair.getKey().idLow()), pair.getValue().firstId())
+                    .withDerivedId(!pair.getValue().isUetr()))
+        .toList();
+  }
+
   /** Passes {@code submit} each lost link of the transfer, and then the transfer itself. */
   public CompletableFuture<Outcome> submitLinked(
       int bankId,

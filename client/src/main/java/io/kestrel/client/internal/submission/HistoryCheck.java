@@ -6,7 +6,7 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentResolver;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.internal.callback.Callbacks;
-import io.kestrel.client.internal.legacy.LegacyClaims;
+import io.kestrel.protocol.transfer.LegacyClaims;
 import io.kestrel.client.internal.lookup.FormerKeys;
 import io.kestrel.client.internal.lookup.LookupResults;
 import io.kestrel.client.internal.session.CallContext;

@@ -6,25 +6,31 @@ import io.kestrel.core.api.call.Call;
 import io.kestrel.core.api.proof.ProofPage;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.ledger.Account;
+import io.kestrel.ledger.Bank;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TransferEntry;
+import io.kestrel.protocol.transfer.KeyPolicy;
+import io.kestrel.protocol.transfer.LegacyClaims;
 import io.kestrel.protocol.transfer.PaymentContent;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
 import io.kestrel.protocol.transfer.TransferKind;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Follows a payer's key through the duplicate entries of its resends to a payment to {@code
- * payeeBankId}. Any other use of the key counts as no entry, which reveals nothing about the
+ * Follows a payer's key through the duplicate entries of its resends, and the claims of earlier
+ * releases, to a payment to {@code payeeBankId}. Any other use of the key counts as no entry, which reveals nothing about the
  * payer's IDs.
  *
  * @param positionFinder passes on the position of each key, or {@link Entry#NO_POSITION} if the
@@ -95,8 +101,8 @@ record IncomingPaymentSearch(
         call,
         () -> readTransferEntry(position),
         entry -> {
+          TransferKey nextKey = path.contains(entry) ? null : findNextKey(entry);
           path.add(entry);
-          TransferKey nextKey = entry.findDuplicateKey();
           if (nextKey == null) {
             onFound.accept(isIncoming(entry) && isOnePayment(path) ? position : Entry.NO_POSITION);
           } else {
@@ -104,6 +110,18 @@ record IncomingPaymentSearch(
                 List.of(nextKey), positions -> followPath(positions[0], path, onFound));
           }
         });
+  }
+
+  /** A claimed TxId names no single payment of a bank that reuses its TxIds. */
+  private @Nullable TransferKey findNextKey(TransferEntry entry) {
+    if (!LegacyClaims.isClaim(entry.transfer())) {
+      return entry.findDuplicateKey();
+    }
+    UUID targetId = LegacyClaims.findTargetId(entry.transfer());
+    Bank payer = ledger.findBank(entry.bankId());
+    return targetId == null || payer == null || payer.keyPolicy() == KeyPolicy.UETR_ONLY
+        ? null
+        : TransferKey.create(entry.bankId(), targetId);
   }
 
   private boolean isIncoming(TransferEntry entry) {
@@ -121,16 +139,33 @@ record IncomingPaymentSearch(
   private static boolean isOnePayment(List<TransferEntry> path) {
     Transfer payment = path.getLast().transfer();
     List<Transfer> transfers = path.stream().map(TransferEntry::transfer).toList();
-    return transfers.stream().filter(Transfer::hasUetr).map(Transfer::id).distinct().count() <= 1
+    return collectUetrs(transfers).size() <= 1
         && path.stream().allMatch(entry -> entry.uetrLinkIndex() == 0)
         && transfers.stream()
-            .filter(PaymentContent::hasContent)
+            .filter(resend -> PaymentContent.hasContent(resend) && !LegacyClaims.isClaim(resend))
             .allMatch(
                 resend ->
                     (resend.getKind() == payment.getKind()
                             || resend.getKind() == TransferKind.CANCELLATION)
                         && PaymentContent.hasEqualTerms(resend, payment)
                         && PaymentContent.hasEqualReference(resend, payment));
+  }
+
+  private static Set<UUID> collectUetrs(List<Transfer> path) {
+    Set<UUID> uetrs = new HashSet<>();
+    for (int index = 0; index < path.size(); index++) {
+      Transfer transfer = path.get(index);
+      if (transfer.hasUetr()) {
+        uetrs.add(transfer.id());
+        // The claim of a TxId names a UETR.
+        if (index + 1 < path.size()
+            && LegacyClaims.isClaim(path.get(index + 1))
+            && path.get(index + 1).id().equals(transfer.alternateId())) {
+          uetrs.add(requireNonNull(LegacyClaims.findTargetId(path.get(index + 1))));
+        }
+      }
+    }
+    return uetrs;
   }
 
   /** A credit copy follows its payment in the same batch. Blocks. */

@@ -1,8 +1,7 @@
-package io.kestrel.client.internal.legacy;
+package io.kestrel.protocol.transfer;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.kestrel.protocol.transfer.Transfer;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
