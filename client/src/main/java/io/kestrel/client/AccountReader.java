@@ -24,7 +24,6 @@ import io.kestrel.protocol.receipt.SettlementQuery;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.HashMap;
-import java.util.stream.Stream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The reads of banks, which see their own accounts, and of auditors, which see all. */
 public abstract sealed class AccountReader extends PrincipalClient
@@ -283,7 +283,8 @@ public abstract sealed class AccountReader extends PrincipalClient
     // A recovery may have voided the entry that added a key to a kept payment.
     Map<UUID, UUID> firstIds = new LinkedHashMap<>();
     keys.forEach(
-        id -> firstIds.computeIfAbsent(id, key -> core.getAddedIdLinker().findFirstId(bankId, key)));
+        id ->
+            firstIds.computeIfAbsent(id, key -> core.getAddedIdLinker().findFirstId(bankId, key)));
     List<UUID> followedKeys = Stream.concat(keys.stream(), firstIds.values().stream()).toList();
     return runRead(
         (callContext, head) -> {
@@ -298,9 +299,13 @@ public abstract sealed class AccountReader extends PrincipalClient
                   answer -> {
                     Map<UUID, T> values = new HashMap<>();
                     keys.forEach(
-                        key -> find.apply(results, key)
- .or(() -> Optional.ofNullable(firstIds.get(key)).flatMap(firstId -> find.apply(results, firstId)))
- .ifPresent(value -> values.put(key, value)));
+                        key ->
+                            find.apply(results, key)
+                                .or(
+                                    () ->
+                                        Optional.ofNullable(firstIds.get(key))
+                                            .flatMap(firstId -> find.apply(results, firstId)))
+                                .ifPresent(value -> values.put(key, value)));
                     return answer.withValue(values);
                   });
         });

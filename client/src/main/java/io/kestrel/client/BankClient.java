@@ -283,7 +283,10 @@ public final class BankClient extends AccountReader {
 
   private CompletableFuture<Void> submitMissingLinks(List<Transfer> links) {
     List<UUID> keys =
-        links.stream().flatMap(link -> Stream.of(link.id(), link.alternateId())).distinct().toList();
+        links.stream()
+            .flatMap(link -> Stream.of(link.id(), link.alternateId()))
+            .distinct()
+            .toList();
     return findEntries(keys)
         .thenCompose(
             entries ->

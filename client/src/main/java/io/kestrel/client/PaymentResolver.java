@@ -2,10 +2,10 @@ package io.kestrel.client;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.kestrel.protocol.transfer.LegacyClaims;
 import io.kestrel.client.internal.legacy.LegacyReferences;
 import io.kestrel.client.internal.lookup.PaymentComparison;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.transfer.LegacyClaims;
 import io.kestrel.protocol.transfer.PaymentContent;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKind;

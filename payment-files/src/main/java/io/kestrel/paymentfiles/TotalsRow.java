@@ -117,7 +117,8 @@ final class TotalsRow {
           describeAmbiguity(
               cells, "give it another id than \"%s\", unless that is paid".formatted(id)));
     }
-    TotalsDetector.Verdict verdict = detector.addPayment(new TotalsDetector.Payment(row, cells, amount));
+    TotalsDetector.Verdict verdict =
+        detector.addPayment(new TotalsDetector.Payment(row, cells, amount));
     if (verdict != TotalsDetector.Verdict.PAYMENT && !hasControlTotal) {
       String error = describeAmbiguity(cells, CONFIRMATION_STEP);
       if (verdict == TotalsDetector.Verdict.TOTAL) {
@@ -130,13 +131,14 @@ final class TotalsRow {
   }
 
   /**
-   * Adds an error to the spool for each payment that has the sum of the others, and for the last one
-   * if it may be a total with a wrong sum.
+   * Adds an error to the spool for each payment that has the sum of the others, and for the last
+   * one if it may be a total with a wrong sum.
    */
   void checkWholeFile() {
     if (!hasControlTotal) {
       for (TotalsDetector.Payment payment : detector.listSumsOfOthers()) {
-        spool.addDeferredError(payment.row(), describeAmbiguity(payment.cells(), CONFIRMATION_STEP));
+        spool.addDeferredError(
+            payment.row(), describeAmbiguity(payment.cells(), CONFIRMATION_STEP));
       }
     }
     if (lastPayment != null && lastPaymentError != null) {

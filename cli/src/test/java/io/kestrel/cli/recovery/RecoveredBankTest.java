@@ -351,7 +351,12 @@ class RecoveredBankTest {
         owner,
         Stream.concat(
                 Stream.of(
-                    "transfer", "submit", "--from=" + account, "--to=2", "--amount=1.00", "--currency=EUR"),
+                    "transfer",
+                    "submit",
+                    "--from=" + account,
+                    "--to=2",
+                    "--amount=1.00",
+                    "--currency=EUR"),
                 Stream.of(options))
             .toArray());
   }

@@ -1,11 +1,11 @@
 package io.kestrel.command.view;
 
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.protocol.transfer.LegacyClaims;
 import io.kestrel.command.AccountNumberSerializer;
 import io.kestrel.command.Amounts;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.entry.TransferEntry;
+import io.kestrel.protocol.transfer.LegacyClaims;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKind;
 import java.nio.charset.StandardCharsets;

@@ -2,10 +2,10 @@ package io.kestrel.paymentfiles.migration;
 
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.protocol.transfer.LegacyClaims;
 import io.kestrel.paymentfiles.TransferIds;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.file.PrivateFiles;
+import io.kestrel.protocol.transfer.LegacyClaims;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,8 +3,8 @@ package io.kestrel.paymentfiles.migration;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.protocol.transfer.LegacyClaims;
 import io.kestrel.paymentfiles.LedgerClient;
+import io.kestrel.protocol.transfer.LegacyClaims;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;

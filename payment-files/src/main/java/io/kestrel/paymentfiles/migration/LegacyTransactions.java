@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.protocol.transfer.LegacyClaims;
 import io.kestrel.client.internal.lookup.PaymentComparison;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.paymentfiles.FileOptions;
@@ -15,6 +14,7 @@ import io.kestrel.paymentfiles.RowDetails;
 import io.kestrel.paymentfiles.RowPlan;
 import io.kestrel.paymentfiles.TransferIds;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.transfer.LegacyClaims;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -54,7 +54,9 @@ public final class AddedIdLinker {
         .filter(pair -> pair.getKey().bankId() == bankId)
         .map(
             pair ->
-                Transfer.createCancellation(new UUID(pair.getKey().idHigh(), pair.getKey().idLow()), pair.getValue().firstId())
+                Transfer.createCancellation(
+                        new UUID(pair.getKey().idHigh(), pair.getKey().idLow()),
+                        pair.getValue().firstId())
                     .withDerivedId(!pair.getValue().isUetr()))
         .toList();
   }

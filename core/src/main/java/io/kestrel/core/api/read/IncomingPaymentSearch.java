@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Follows a payer's key through the duplicate entries of its resends, and the claims of earlier
- * releases, to a payment to {@code payeeBankId}. Any other use of the key counts as no entry, which reveals nothing about the
- * payer's IDs.
+ * releases, to a payment to {@code payeeBankId}. Any other use of the key counts as no entry, which
+ * reveals nothing about the payer's IDs.
  *
  * @param positionFinder passes on the position of each key, or {@link Entry#NO_POSITION} if the
  *     first {@code ledgerSize} entries lack it
