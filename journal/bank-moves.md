@@ -23,4 +23,4 @@ A proof of absence holds for one chain's time. A state file that has used two ac
 **Tests.** `BankMoveTest` has six moves under 100 calls a second with no refusal and each receipt within 5 s of virtual time. It also has the late batch, with a mutation.
 `kestrel simulate --scenario moves` moves banks under all faults; its first 400 seeds pass.
 On real processes, a file of a million rows was moved three times while it ran. Every row was paid once, and the audit passed; the pause was not timed.
-No test isolates rule 2, and no Spin model covers moves.
+`RetryAfterMoveTest` isolates rule 2, with a mutation. No Spin model covers moves.

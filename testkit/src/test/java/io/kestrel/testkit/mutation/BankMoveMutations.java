@@ -16,6 +16,14 @@ final class BankMoveMutations {
             Detector.create(
                 "simulator.BankMoveTest",
                 "dropsARequestThatExecutesAfterItsBankHasMovedAwayAndBack"),
-            "P4"));
+            "P4"),
+        new Mutation(
+            "move: the keys of a void request mark its retry",
+            "core.pool.AdmissionPolicy",
+            "!voidHeightsByBank.containsKey(header.bankId())",
+            "true",
+            Detector.create(
+                "byzantine.RetryAfterMoveTest", "noVoterPreparesARetryThatAVoidRequestMarks"),
+            "votes for the marked retry"));
   }
 }

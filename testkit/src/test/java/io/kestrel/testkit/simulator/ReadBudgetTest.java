@@ -20,6 +20,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One bank causes many reads, while the quorum needs two voters whose ID runs are remote. */
 class ReadBudgetTest extends MembershipScenario {
@@ -32,6 +33,18 @@ class ReadBudgetTest extends MembershipScenario {
 
   @Test
   void repeatedOldIdsReplaceNoLeader() {
+    assertNewPaymentsAmongOldRetriesAreRecorded(Duration.ofSeconds(6));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A bank waits 1 ms per old ID while the quorum needs a voter with remote runs.",
+      withExceptions = AssertionError.class)
+  void newPaymentsAmongOldRetriesDoNotWaitWhileTheQuorumNeedsRemoteRuns() {
+    assertNewPaymentsAmongOldRetriesAreRecorded(Duration.ofSeconds(2));
+  }
+
+  private void assertNewPaymentsAmongOldRetriesAreRecorded(Duration deadline) {
     startNetwork(4);
     List<Transfer> payments =
         Stream.generate(this::createPayment).limit(OLD_PAYMENT_COUNT).toList();
@@ -63,7 +76,7 @@ class ReadBudgetTest extends MembershipScenario {
       client.submit(BANK_ID, transfers);
       expectedSize++;
     }
-    simulation.runFor(Duration.ofSeconds(6));
+    simulation.runFor(deadline);
 
     assertThat(getEventCount("id_blocks_requested")).isGreaterThan(blockRequestCount);
     assertThat(getEventCount("view_changed")).isEqualTo(viewChangeCount);

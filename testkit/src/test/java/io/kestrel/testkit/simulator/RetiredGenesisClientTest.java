@@ -55,17 +55,25 @@ class RetiredGenesisClientTest extends MembershipScenario {
     assertNewClientExportsReceipts();
   }
 
-  @Test
-  void exportsReceiptsOfARegionThatItTrustsOnlyByAPin() {
+  /** With two successors, the client knows no region that has signed the last one's addition. */
+  @ParameterizedTest
+  @ValueSource(ints = {SUCCESSOR_ID, SUCCESSOR_ID + 1})
+  void exportsReceiptsOfARegionThatItTrustsOnlyByAPin(int pinnedId) {
     replaceGenesisRegion();
+    if (pinnedId != SUCCESSOR_ID) {
+      var _ = simulation.getOperator().addRegion("nairobi", 4);
+      simulation.getReplicas(pinnedId).forEach(this::waitUntilVoting);
+      simulation.runFor(Duration.ofSeconds(5));
+      retireRegion(SUCCESSOR_ID, pinnedId);
+    }
     int bankId = SimulatedBanks.getFirstBankId(FRANKFURT);
     Transfer transfer = simulation.getBanks().createTransfer(bankId);
     simulation.getBanks().recordSigned(transfer);
-    var pin = simulation.getNewestLedger().getConfiguration(SUCCESSOR_ID);
+    var pin = simulation.getNewestLedger().getConfiguration(pinnedId);
     BankClient client =
         simulation
             .openCustomConnection(
-                "new-client", SUCCESSOR_ID, builder -> builder.pinnedConfiguration(pin))
+                "new-client", pinnedId, builder -> builder.pinnedConfiguration(pin))
             .openBank(
                 bankId,
                 0,
