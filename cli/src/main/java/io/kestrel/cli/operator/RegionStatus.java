@@ -97,7 +97,8 @@ public record RegionStatus(
           && details.at("/sync/history_complete").asBoolean(false)
           && !isBuildingBalanceIndex(details)
           && describeDispute().isEmpty()
-          && describeArchiveProblem().isEmpty();
+          && describeArchiveProblem().isEmpty()
+          && describeReadBack().isEmpty();
     }
 
     /**
@@ -111,6 +112,9 @@ public record RegionStatus(
       }
       if (!describeArchiveProblem().isEmpty()) {
         warnings.add("archive problem");
+      }
+      if (!describeReadBack().isEmpty()) {
+        warnings.add("reading its disk back");
       }
       if (!describeDispute().isEmpty()) {
         warnings.add("disputed state");
@@ -130,6 +134,13 @@ public record RegionStatus(
               ? ""
               : ArchiveStatusCommand.describeProblem(ArchiveStatusCommand.parseStatus(details));
       return text.isEmpty() ? "" : "archive: " + text;
+    }
+
+    private String describeReadBack() {
+      long count = details == null ? 0 : details.at("/sync/unverified_entry_count").asLong(0);
+      return count > 0
+          ? count + " entries of its disk are left to read back; keep the disks of retired regions"
+          : "";
     }
 
     /** The limit is several seconds of peak load, so that a busy worker is no rebuild. */
@@ -176,7 +187,8 @@ public record RegionStatus(
               describeDispute(),
               diagnosis.description(),
               problem,
-              describeArchiveProblem())
+              describeArchiveProblem(),
+              describeReadBack())
           .filter(text -> !text.isEmpty())
           .collect(Collectors.joining("; "));
     }

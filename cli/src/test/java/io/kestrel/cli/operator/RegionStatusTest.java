@@ -23,16 +23,40 @@ class RegionStatusTest {
     assertThat(RegionStatus.summarize("lagos", reports).isIndexingHistory()).isEqualTo(isExpected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, false"})
+  void regionIsHealthyOnlyOnceEveryVoterHasReadItsDiskBack(int entryCount, boolean isExpected) {
+    String format =
+        """
+        {"health": {"diagnosis": {"voting": true}},
+         "sync": {"history_complete": true, "unverified_entry_count": %d}}\
+        """;
+    RegionStatus status =
+        RegionStatus.summarize(
+            "lagos",
+            IntStream.rangeClosed(1, 4)
+                .mapToObj(
+                    number -> createReport(number, format.formatted(number == 4 ? entryCount : 0)))
+                .toList());
+
+    assertThat(status.isHealthy()).isEqualTo(isExpected);
+    assertThat(status.voters().getLast().describeProblems().contains("keep the disks"))
+        .isEqualTo(!isExpected);
+  }
+
   private static ReplicaReport createReport(int number, int unindexedEntryCount) {
+    return createReport(
+        number, "{\"sync\":{\"unindexed_entry_count\":" + unindexedEntryCount + "}}");
+  }
+
+  private static ReplicaReport createReport(int number, String detailsJson) {
     return new ReplicaReport(
         new Member(
             "lagos-" + number,
             PublicKey.parseHex(("0" + number).repeat(32)),
             "localhost:100" + number,
             "localhost:200" + number),
-        OperatorStatus.newBuilder()
-            .setDetailsJson("{\"sync\":{\"unindexed_entry_count\":" + unindexedEntryCount + "}}")
-            .build(),
+        OperatorStatus.newBuilder().setDetailsJson(detailsJson).build(),
         "");
   }
 }

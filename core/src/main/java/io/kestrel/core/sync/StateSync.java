@@ -398,6 +398,7 @@ public final class StateSync implements ExecutionListener {
         indexer.areAllBanksComplete(),
         entryBackfill.getFetchedBytes(),
         holdsWholeHistory() && unindexedEntryCount == 0,
+        archiveSync.countUnverifiedDiskEntries(),
         archiveSync.getStatus());
   }
 

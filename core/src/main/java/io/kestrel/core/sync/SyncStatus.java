@@ -12,6 +12,8 @@ import io.kestrel.core.sync.archive.ArchiveStatus;
  * @param knowsAllIds whether it can check every ID of its banks, if need be by remote runs
  * @param backfilledBytes the size of the entries that this process has fetched, with their proofs
  * @param historyComplete whether it holds the entries, proofs and ID runs that its region requires
+ * @param unverifiedEntryCount the entries of its disk that it has yet to read back since the latest
+ *     retirement; at least 1 until that read-back has ended
  */
 public record SyncStatus(
     long snapshotSequence,
@@ -21,6 +23,7 @@ public record SyncStatus(
     boolean knowsAllIds,
     long backfilledBytes,
     boolean historyComplete,
+    long unverifiedEntryCount,
     ArchiveStatus archive)
     implements HistoryStatus {
   public SyncStatus withIncompleteHistory() {
@@ -32,6 +35,7 @@ public record SyncStatus(
         knowsAllIds,
         backfilledBytes,
         /* historyComplete= */ false,
+        unverifiedEntryCount,
         archive);
   }
 }

@@ -151,6 +151,10 @@ public final class ReplicaMetrics {
         "kestrel_missing_entries", "The entries left to fetch.", sync.missingEntryCount());
     page.addValue(
         "kestrel_unindexed_entries", "The entries left to index.", sync.unindexedEntryCount());
+    page.addValue(
+        "kestrel_unverified_entries",
+        "The entries of this disk that must be read back before a retired region is released.",
+        sync.unverifiedEntryCount());
     page.addFlag(
         "kestrel_ids_known", "Whether this replica can check every ID.", sync.knowsAllIds());
     page.addValue("kestrel_backfilled_bytes_total", "The history fetched.", sync.backfilledBytes());

@@ -107,6 +107,14 @@ final class ArchiveMutations {
                 "simulator.DiskReadBackTest", "retiredRegionIsReleasedOnlyAfterTheRepair"),
             "serves every entry|is complete"),
         new Mutation(
+            "archive: the status omits the read-back of the disks",
+            "core.sync.StateSync",
+            "archiveSync.countUnverifiedDiskEntries()",
+            "0",
+            Detector.create(
+                "simulator.DiskReadBackTest", "statusReleasesARetiredRegionOnlyAfterTheRepair"),
+            "serves every entry|is complete"),
+        new Mutation(
             "archive: a release ignores the other regions",
             "core.sync.archive.DepartureCheck",
             "return deletableSize >= getFloor();",

@@ -70,6 +70,31 @@ class DiskReadBackTest extends ArchiveScenarioSteps {
     simulation.getVoters(FRANKFURT).forEach(this::assertServesAllEntries);
   }
 
+  /** These fields are what {@code kestrel status --wait} waits for. */
+  @Test
+  void statusReleasesARetiredRegionOnlyAfterTheRepair() {
+    startWithHistory(4, 4);
+    List<SimulatedReplica> voters = simulation.getVoters(FRANKFURT);
+    voters.forEach(DiskReadBackTest::damageSegment);
+
+    var _ = simulation.getOperator().retireRegion(SINGAPORE, FRANKFURT);
+    runUntil(
+        "a healthy status",
+        () ->
+            voters.stream()
+                .map(voter -> voter.getReplica().getStatus())
+                .allMatch(
+                    status ->
+                        status.networkEpoch() > 0
+                            && status.sync().historyComplete()
+                            && status.sync().unverifiedEntryCount() == 0));
+    simulation.getReplicas(SINGAPORE).forEach(SimulatedReplica::losePower);
+
+    voters.forEach(this::restartReplica);
+    voters.forEach(this::waitUntilComplete);
+    voters.forEach(this::assertServesAllEntries);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void cancelledLearnerIsReleasedOnlyIfTheVotersDisksAreIntact(boolean isDamaged) {

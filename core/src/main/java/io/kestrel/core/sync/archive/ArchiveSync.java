@@ -183,6 +183,10 @@ public final class ArchiveSync {
     return departures.awaitsDisk(requester);
   }
 
+  public long countUnverifiedDiskEntries() {
+    return departures.countUnverifiedDiskEntries();
+  }
+
   /** Returns the names of the removed members whose disks may still hold a last copy. */
   public List<String> listAwaitedMembers() {
     return departures.listAwaitedMembers();

@@ -77,6 +77,15 @@ final class DepartureCheck {
         : 0;
   }
 
+  /** Returns the entries of this disk that a voter has yet to read back for a retirement. */
+  long countUnverifiedDiskEntries() {
+    Departure retirement =
+        context.hasStatus(ClusterStatus.ACTIVE) && context.findConfiguration() != null
+            ? tracker.findDeparture(null)
+            : null;
+    return retirement == null ? 0 : diskReadBack.countUnverifiedEntries(retirement);
+  }
+
   /** Returns whether the other regions have confirmed all that this one may drop. */
   boolean isPrefixDeletable() {
     return deletableSize >= getFloor();

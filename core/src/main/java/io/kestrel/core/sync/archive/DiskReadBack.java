@@ -76,6 +76,19 @@ final class DiskReadBack {
     }
   }
 
+  /** Is at least 1 until the pass has ended, since ID runs and proofs follow the entries. */
+  long countUnverifiedEntries(Departure departure) {
+    if (departure.isDiskVerified) {
+      return 0;
+    }
+    long floor = entries.getRetentionFloor();
+    return Math.max(
+        1,
+        coveredDepartures.contains(departure)
+            ? endPosition - Math.max(position, floor)
+            : entries.getSize() - floor);
+  }
+
   private void startPass(List<Departure> departures) {
     coveredDepartures = departures;
     position = 0;
