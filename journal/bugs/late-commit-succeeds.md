@@ -27,7 +27,7 @@ After a replica's start, an outage or a snapshot, requests with deadlines wait f
 
 - The network time is then the slower region's, so a deferral outlasted its request, and the payments in it expired. A request with other transfers now waits only until 1.5 s after a majority's later batches have executed.
 - The bound subtracted the own chain's lead, which a slow region then "proves" for correct clocks. It no longer does.
-- A sample that an outage had inflated stayed for as long as its region was down. After 5 s of silence, that region's last headers are extrapolated instead.
+- A sample that an outage had inflated stayed for as long as its region was down. That region's last headers were extrapolated instead, which [was unsafe](late-commit-after-pause.md).
 
 **The second version left three cases open:** a lying leader of the home, a request with other transfers while a region is down and another is slow, and a leader that restarted since that region failed. One rule closes them:
 *no correct replica proposes or accepts a request until a majority of the regions is known to have had a time before its deadlines when it arrived, or execution is certain to fail them.*
@@ -48,15 +48,9 @@ The leader first judged a request by the current time, which [failed timely comm
 A program of 0.4.0 still mixes them, so its payments are refused with a doubtful commit. While one region is down and another is fast, a replica that started since cannot tell the fast region from the slow one, and defers deadlines between the two times.
 If only some voters started since, they can replace each other's leaders while such a request is in the pool.
 
-**Open: lying leaders in half of the regions.** Voters accept a timestamp that is up to 10 s behind their clocks. If the leaders of at least half of the regions use that, the bound and the network time are early, and a commit is paid up to 10 s late. With two regions, one liar suffices.
-This page first argued that no rule can close that. An independent, model-run check rejected the argument, which holds only for the home's voters and today's headers. None of these was tried:
+**Two further cases** have their own pages: [lying leaders of other regions](late-commit-under-foreign-liars.md), and [a region that failed while the home was paused](late-commit-after-pause.md).
 
-| option | cost |
-| --- | --- |
-| A header has the signed clock readings of f + 1 voters | A new format, and signatures in every batch. |
-| Voters accept less backdating | Only shrinks the window, and costs views when clocks differ. |
-| The home also requires its own clocks to be before the deadline, unless they lead by over 10 s | A home that is 2 to 10 s fast then fails timely commits, which the manual rules out. |
+**Open.** A network that runs rules 4 has only the leader's check, since leaders of 0.4.0 defer nothing.
+A request is one signature and is ordered as a whole, so the payments that a program of 0.4.0 puts beside a doubtful commit expire with it. Ordering it would need a mark that fails the commit alone, which is a new format of batches and of the audit's rule.
 
-A network that runs rules 4 has only the leader's check, since leaders of 0.4.0 defer nothing.
-
-**Tests.** `LateRequestTest`. Without the voters' check, `lateRequestFailsUnderALyingLeader` and `lateCommitFailsUnderALeaderThatBackdatesItsBatches` fail. The two cases with lying leaders of the other regions are expected failures.
+**Tests.** `LateRequestTest`. Without the voters' check, `lateRequestFailsUnderALyingLeader` and `lateCommitFailsUnderALeaderThatBackdatesItsBatches` fail. `lateCommitDoesNotExpireThePaymentsOfAMixedRequestWhileARegionIsDown` is an expected failure.

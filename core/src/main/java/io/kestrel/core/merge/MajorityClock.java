@@ -7,7 +7,11 @@ import io.kestrel.core.chain.ClusterClock;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -18,35 +22,49 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A foreign header that imports an own batch was built after that batch. So that region's time
  * is at most the header's timestamp plus the time that has elapsed since the own batch. A region
- * without such a header may have any time.
+ * without such a header may have any time. {@link RegionClocks} corrects an early timestamp.
  */
 public final class MajorityClock {
   public static final long UNBOUNDED = Long.MAX_VALUE;
+  public static final int MAX_SAMPLE_COUNT = 6;
 
   /** Exceeds the time for which a resumed leader dates its batches just after their parents. */
   private static final long ANCHOR_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** A chain without a batch for this long is taken to be down. */
+  /** After this long without a batch, a chain is sampled before its imports are pruned. */
   private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /** The time that the last batches of such a chain are taken to have needed to arrive. */
-  private static final long MAX_DELAY_MILLIS = 500;
 
   private static final int MAX_PROPOSAL_COUNT = 1_024;
 
+  /** A foreign header, with the timestamp and the proposal's time of the batch that it imports. */
+  private record Sample(
+      long height, long timestampMillis, long importedMillis, long importedNanos) {
+    /** Own chain time can stand still, and a link can arrive late, so the longer period counts. */
+    long computeTimeMillis(Chain own, long nowNanos) {
+      return timestampMillis
+          + Math.max(
+              TimeUnit.NANOSECONDS.toMillis(nowNanos - importedNanos),
+              extrapolateTime(own.getLastLink(), nowNanos) - importedMillis);
+    }
+  }
+
   private final ChainStore chains;
   private final ClusterClock clusterClock;
+  private final RegionClocks regionClocks;
   private final Scheduler scheduler;
 
   /** A lying leader can delay a certificate, but cannot certify before a quorum has the batch. */
   private final NavigableMap<Long, Long> proposalNanosByHeight = new TreeMap<>();
 
+  private final Map<Integer, List<Sample>> samplesByClusterId = new HashMap<>();
+
   /** The first own batch that this process has seen arrive. */
   private long firstLiveHeight = Long.MAX_VALUE;
 
-  public MajorityClock(ChainStore chains, ClusterClock clusterClock, Scheduler scheduler) {
+  public MajorityClock(ChainStore chains, ClusterClock clusterClock, RegionClocks regionClocks, Scheduler scheduler) {
     this.chains = chains;
     this.clusterClock = clusterClock;
+    this.regionClocks = regionClocks;
     this.scheduler = scheduler;
   }
 
@@ -58,9 +76,16 @@ public final class MajorityClock {
     }
   }
 
-  public void recordOwnBatch(ChainLink link) {
-    if (!link.isRestored()) {
-      firstLiveHeight = Math.min(firstLiveHeight, link.getHeader().height());
+  public void recordOwnBatch(Chain own) {
+    ChainLink link = own.getLastLink();
+    if (link.isRestored()) {
+      return;
+    }
+    firstLiveHeight = Math.min(firstLiveHeight, own.getHeight());
+    for (Chain chain : chains.getChains()) {
+      if (link.getArrivalNanos() - chain.getLastLink().getArrivalNanos() > SILENCE_NANOS) {
+        listSamples(chain, own);
+      }
     }
   }
 
@@ -68,7 +93,7 @@ public final class MajorityClock {
    * Returns the current bound, or {@link #UNBOUNDED} until a majority has imported a batch that
    * this process has seen arrive.
    *
-   * @param sampleCount the tightest bound of so many headers counts for each region
+   * @param sampleCount the tightest bound of so many headers, up to {@link #MAX_SAMPLE_COUNT}, counts for each region
    */
   public long computeMaxTimeMillis(Topology topology, int sampleCount) {
     Chain own = chains.findOwnChain();
@@ -106,39 +131,48 @@ public final class MajorityClock {
   }
 
   private long computeForeignTime(Chain foreign, Chain own, int sampleCount, long nowNanos) {
-    ChainLink anchor = findAnchor(foreign);
-    ChainLink lastLink = foreign.getLastLink();
-    if (anchor.isRestored()
-        || lastLink.getHeader().getCoveredHeight(own.getClusterId()) < firstLiveHeight) {
-      return UNBOUNDED;
-    }
-    long minTimeMillis = extrapolateTime(anchor, nowNanos);
-    if (nowNanos - lastLink.getArrivalNanos() > SILENCE_NANOS) {
-      // No later header can correct a sample that an outage of this region has inflated.
-      return Math.max(minTimeMillis, extrapolateTime(lastLink, nowNanos)) + MAX_DELAY_MILLIS;
-    }
-    long timeMillis = UNBOUNDED;
-    long minHeight = Math.max(foreign.getHeight() - sampleCount + 1, foreign.getBaseHeight());
-    for (long height = minHeight; height <= foreign.getHeight(); height++) {
-      timeMillis =
-          Math.min(timeMillis, computeSampleTime(foreign.getHeader(height), own, nowNanos));
-    }
-    return Math.max(minTimeMillis, timeMillis);
+    return regionClocks.computeMaxTimeMillis(
+        foreign, computeHeaderTime(foreign, own, sampleCount, nowNanos));
   }
 
-  /** Own chain time can stand still, and a link can arrive late, so the longer period counts. */
-  private long computeSampleTime(BatchHeader header, Chain own, long nowNanos) {
-    long importedHeight = header.getCoveredHeight(own.getClusterId());
-    if (!own.holdsHeight(importedHeight) || own.getLink(importedHeight).isRestored()) {
+  private long computeHeaderTime(Chain foreign, Chain own, int sampleCount, long nowNanos) {
+    ChainLink anchor = findAnchor(foreign);
+    if (anchor.isRestored()
+        || foreign.getTip().header().getCoveredHeight(own.getClusterId()) < firstLiveHeight) {
       return UNBOUNDED;
     }
-    ChainLink imported = own.getLink(importedHeight);
-    long startNanos =
-        proposalNanosByHeight.getOrDefault(importedHeight, imported.getArrivalNanos());
-    return header.timestampMillis()
-        + Math.max(
-            TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos),
-            extrapolateTime(own.getLastLink(), nowNanos) - imported.getHeader().timestampMillis());
+    long timeMillis = UNBOUNDED;
+    for (Sample sample : listSamples(foreign, own)) {
+      if (sample.height() > foreign.getHeight() - sampleCount) {
+        timeMillis = Math.min(timeMillis, sample.computeTimeMillis(own, nowNanos));
+      }
+    }
+    return Math.max(extrapolateTime(anchor, nowNanos), timeMillis);
+  }
+
+  /** Keeps the samples of a chain until it grows, since the own batches are pruned meanwhile. */
+  private List<Sample> listSamples(Chain foreign, Chain own) {
+    List<Sample> samples = samplesByClusterId.getOrDefault(foreign.getClusterId(), List.of());
+    if (!samples.isEmpty() && samples.getLast().height() == foreign.getHeight()) {
+      return samples;
+    }
+    samples = new ArrayList<>();
+    long minHeight = Math.max(foreign.getHeight() - MAX_SAMPLE_COUNT + 1, foreign.getBaseHeight());
+    for (long height = minHeight; height <= foreign.getHeight(); height++) {
+      BatchHeader header = foreign.getHeader(height);
+      long importedHeight = header.getCoveredHeight(own.getClusterId());
+      if (own.holdsHeight(importedHeight) && !own.getLink(importedHeight).isRestored()) {
+        ChainLink imported = own.getLink(importedHeight);
+        samples.add(
+            new Sample(
+                height,
+                header.timestampMillis(),
+                imported.getHeader().timestampMillis(),
+                proposalNanosByHeight.getOrDefault(importedHeight, imported.getArrivalNanos())));
+      }
+    }
+    samplesByClusterId.put(foreign.getClusterId(), samples);
+    return samples;
   }
 
   /**

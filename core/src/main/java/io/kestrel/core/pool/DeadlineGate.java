@@ -28,7 +28,7 @@ final class DeadlineGate {
   /** Each role is stricter than the previous one, so correct replicas cost each other no view. */
   private enum Role {
     /** Votes for a request that it received before the deadline. */
-    VOTER(6, 0),
+    VOTER(MajorityClock.MAX_SAMPLE_COUNT, 0),
     /** Proposes a request that reaches the voters before the deadline. */
     LEADER(4, 100),
     /** Expects the leader to propose a request. */

@@ -406,7 +406,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
   @Override
   public void onBatchAppended(Chain chain, CertifiedBatch batch, Payload payload) {
     if (chain.getClusterId() == chains.getOwnClusterId()) {
-      majorityClock.recordOwnBatch(chain.getLastLink());
+      majorityClock.recordOwnBatch(chain);
       readBudget.addCertified(payload);
       if (payload.nextConfiguration() != null) {
         // A removed voter's clients resend ordered requests, which only a check here answers.

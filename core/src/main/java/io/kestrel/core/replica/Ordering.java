@@ -15,6 +15,7 @@ import io.kestrel.core.failover.CoordinatorMonitor;
 import io.kestrel.core.failover.LeaderMonitor;
 import io.kestrel.core.merge.ImportRules;
 import io.kestrel.core.merge.MajorityClock;
+import io.kestrel.core.merge.RegionClocks;
 import io.kestrel.core.pool.AdmissionPolicy;
 import io.kestrel.core.pool.CommandSlots;
 import io.kestrel.core.pool.ControlRecordPool;
@@ -62,6 +63,7 @@ final class Ordering {
   final EvidenceRecorder evidence;
   final EpochChangeRules epochChanges;
   final AcceptanceVoter acceptanceVoter;
+  final RegionClocks regionClocks;
 
   private final SigningContext signing;
   private final ReplicaSettings settings;
@@ -124,6 +126,7 @@ final class Ordering {
             () -> pacer.getIntervalNanos() - pacer.getBaseIntervalNanos(),
             environment);
     checker = new RequestChecker<>(signing, idIndex, storage.entries(), environment);
+    regionClocks = new RegionClocks(chains, ledger, directory, state.clock, environment.network(), environment.scheduler());
     requests = createRequestPool(coverage);
     controlRecords =
         new ControlRecordPool(
@@ -192,6 +195,7 @@ final class Ordering {
     }
     agreement.start();
     clusterCoverage.start();
+    regionClocks.start();
     if (hasCoordinator) {
       coordinatorMonitor.start();
       state.chains.addListener(acceptanceVoter);
@@ -218,7 +222,7 @@ final class Ordering {
         availability,
         coverage,
         router,
-        new MajorityClock(state.chains, state.clock, environment.scheduler()),
+        new MajorityClock(state.chains, state.clock, regionClocks, environment.scheduler()),
         pacer::getExtraDelayNanos,
         settings,
         environment);

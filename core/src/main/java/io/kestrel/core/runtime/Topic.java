@@ -18,7 +18,8 @@ public enum Topic {
   COMPACT_PROPOSALS(false),
   HEALTH(false),
   ACCEPTANCES(false),
-  READ_BARRIERS(false);
+  READ_BARRIERS(false),
+  CLOCK_READINGS(false);
 
   private final boolean bulk;
 

@@ -18,6 +18,8 @@ import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.testkit.fixture.ByteMutator;
 import io.kestrel.testkit.simulator.SimulatedBanks;
+import io.kestrel.protocol.transfer.Action;
+import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.testkit.simulator.SimulatedReplica;
 import io.kestrel.testkit.simulator.Simulation;
 import io.kestrel.testkit.simulator.SimulationSettings;
@@ -27,6 +29,7 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -44,6 +47,7 @@ class PeerMessageFuzzTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
   private static final int COPY_COUNT = 3;
   private static final int MAX_SAMPLE_COUNT = 64;
+  private static final long UNKNOWN_ACCOUNT = 999_999;
 
   private final Map<Topic, List<byte[]>> samplesByTopic = new EnumMap<>(Topic.class);
   private final List<ScriptedLiar> liars = new ArrayList<>();
@@ -57,7 +61,7 @@ class PeerMessageFuzzTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void mutatedMessagesOfEveryTopicStopNoReplica(long seed) {
-    runScenario(seed);
+    runScenario(seed, /* hasDeadline= */ true);
 
     assertThat(samplesByTopic.keySet())
         .containsExactlyElementsOf(EnumSet.complementOf(EnumSet.of(Topic.TRANSPORT)));
@@ -91,7 +95,7 @@ class PeerMessageFuzzTest {
 
   @Test
   void memoryDoesNotGrowWithTheNumberOfMutatedMessages() throws IllegalAccessException {
-    runScenario(0);
+    runScenario(0, /* hasDeadline= */ false);
     SimulatedReplica target = simulation.getReplicas(0).getFirst();
 
     floodReplica(target, 4);
@@ -103,6 +107,20 @@ class PeerMessageFuzzTest {
     assertThat(RetainedSize.estimateBytes(target.getReplica()) - busyBytes)
         .isLessThan(maxGrowthBytes);
     assertThat(busyBytes).isLessThan(2 * maxGrowthBytes + (3L << 19));
+  }
+
+  /** Without read barriers the flood causes no batch, so the idle replica is the reference. */
+  @Test
+  void idleReplicaDoesNotGrowWithTheNumberOfMutatedMessages() throws IllegalAccessException {
+    runScenario(0, /* hasDeadline= */ true);
+    SimulatedReplica target = simulation.getReplicas(0).getFirst();
+    samplesByTopic.remove(Topic.READ_BARRIERS);
+
+    floodReplica(target, 4);
+    long firstBytes = RetainedSize.estimateBytes(target.getReplica());
+    floodReplica(target, 16);
+
+    assertThat(RetainedSize.estimateBytes(target.getReplica())).isLessThan(firstBytes * 3 / 2);
   }
 
   /**
@@ -128,7 +146,7 @@ class PeerMessageFuzzTest {
    * Large requests, a restart, a change of leader, a join and costly checks make the liars use
    * every topic.
    */
-  private void runScenario(long seed) {
+  private void runScenario(long seed, boolean hasDeadline) {
     createNetwork(seed);
     simulation.setAcceptanceVotes(replica -> replica.getClusterId() == 2);
     for (int clusterId = 0; clusterId < 3; clusterId++) {
@@ -143,6 +161,9 @@ class PeerMessageFuzzTest {
       liars.add(liar);
     }
     simulation.start().getBanks().startTraffic(40);
+    if (hasDeadline) {
+      submitReservation();
+    }
     for (int count = 0; count < 400; count++) {
       var _ = simulation.getBanks().submitNew(count % 2);
     }
@@ -168,6 +189,13 @@ class PeerMessageFuzzTest {
     simulation.setCheckCostFactor(10_000).runFor(Duration.ofSeconds(2));
     liars.forEach(liar -> liar.setMessageRule((_, _, message) -> List.of(message)));
     simulation.finish(TIMEOUT);
+  }
+
+  /** A deadline makes the voters request readings of the other regions' clocks. */
+  private void submitReservation() {
+    long deadlineMillis = simulation.getReplicas().getFirst().getReplica().getStatus().ordering().chainTimeMillis() + Duration.ofHours(1).toMillis();
+    Transfer payment = new Transfer(new UUID(7, 1), UNKNOWN_ACCOUNT, 0, 1, "EUR", new byte[0]);
+    var _ = simulation.getBanks().submit(0, payment.withAction(new Action.Reservation(deadlineMillis)));
   }
 
   /** Only a liar that checks for its leader attests, so every cluster gets large requests. */

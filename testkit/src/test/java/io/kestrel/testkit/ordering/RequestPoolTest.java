@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.core.chain.ClusterClock;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.merge.MajorityClock;
+import io.kestrel.core.merge.RegionClocks;
 import io.kestrel.core.pool.AdmissionPolicy;
 import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.pool.Refusal;
@@ -545,13 +546,20 @@ class RequestPoolTest {
                 settings,
                 new RecordingNetwork(),
                 scheduler),
-            new MajorityClock(harness.chains, new ClusterClock(directory, scheduler), scheduler),
+            createMajorityClock(directory, scheduler),
             () -> 0,
             settings,
             environment);
     harness.chains.addListener(created);
     harness.executor.addListener(created);
     return created;
+  }
+
+  private MajorityClock createMajorityClock(PeerDirectory directory, Scheduler scheduler) {
+    ClusterClock clock = new ClusterClock(directory, scheduler);
+    RegionClocks regionClocks =
+        new RegionClocks(harness.chains, harness.executor.getLedger(), directory, clock, new RecordingNetwork(), scheduler);
+    return new MajorityClock(harness.chains, clock, regionClocks, scheduler);
   }
 
   private final class RecordingNetwork implements Network {

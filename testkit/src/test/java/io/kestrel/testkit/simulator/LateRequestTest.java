@@ -7,6 +7,7 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.transfer.Group;
@@ -34,9 +35,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class LateRequestTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final byte[] NO_REFERENCE = new byte[0];
-
-  private static final String EARLY_TIMESTAMPS =
-      "Voters accept an early timestamp; see journal/bugs/late-commit-succeeds.md.";
+  private static final int MIXED_COMMIT_INDEX = 10;
 
   enum Kind {
     COMMIT,
@@ -192,14 +191,12 @@ class LateRequestTest {
   }
 
   @Test
-  @ExpectedToFail(value = EARLY_TIMESTAMPS, withExceptions = AssertionError.class)
   void lateCommitFailsUnderTheLyingLeaderOfTheOnlyOtherRegion()
       throws ReflectiveOperationException {
     commitWhileOtherRegionsBackdate(2);
   }
 
   @Test
-  @ExpectedToFail(value = EARLY_TIMESTAMPS, withExceptions = AssertionError.class)
   void lateCommitFailsUnderLyingLeadersOfBothOtherRegions() throws ReflectiveOperationException {
     commitWhileOtherRegionsBackdate(3);
   }
@@ -210,12 +207,106 @@ class LateRequestTest {
     startNetwork(0);
     Instant deadline = getTimeIn(7_000);
     TransferReceipt reservation = createReservation(deadline);
-    for (int clusterId = 1; clusterId < regionCount; clusterId++) {
-      backdateBatches(requireNonNull(simulation.findLeader(clusterId)), 4_000);
-    }
+    backdateOtherRegions(regionCount, 4_000);
     simulation.runFor(Duration.between(getTimeIn(0), deadline.plusMillis(500)));
 
     assertNotPaid(getHomeBank().commitReservation(createId(), reservation, 1));
+  }
+
+  /** The leaders of the regions 1 to {@code liarCount} lie. */
+  @ParameterizedTest
+  @CsvSource({
+    "COMMIT, 2, 1, 0, 9000",
+    "COMMIT, 3, 2, 0, 300",
+    "COMMIT, 3, 1, -8000, 4000",
+    "COMMIT, 3, 2, -4000, 4000",
+    "RESERVATION, 3, 2, 0, 9000",
+    "GROUP, 2, 1, 0, 4000"
+  })
+  void requestJustAfterItsDeadlineFailsUnderLyingLeadersOfOtherRegions(
+      Kind kind, int regionCount, int liarCount, long clockOffsetMillis, long lagMillis)
+      throws ReflectiveOperationException {
+    createRegions(regionCount);
+    startNetwork(clockOffsetMillis);
+    Instant deadline = getTimeIn(12_000);
+    TransferReceipt reservation = createReservation(deadline);
+    backdateOtherRegions(liarCount + 1, lagMillis);
+    simulation.runFor(Duration.between(getTimeIn(0), deadline.plusMillis(5)));
+
+    assertNotPaid(submitRequest(kind, reservation, deadline));
+  }
+
+  /** No voter has requested a reading of the other regions' clocks yet. */
+  @ParameterizedTest
+  @CsvSource({"-5, false", "3000, true"})
+  void firstDeadlineOfANetworkHoldsUnderLyingLeaders(long remainingMillis, boolean isPaid)
+      throws ReflectiveOperationException {
+    simulation.start();
+    new SettlementTraffic(simulation, new SettlementChecker()).openAccounts();
+    backdateOtherRegions(3, 4_000);
+    simulation.runFor(Duration.ofSeconds(6));
+
+    assertThat(isPaid(submitGroup(getTimeIn(remainingMillis)))).isEqualTo(isPaid);
+    assertThat(simulation.getLog().getCount("leader_suspected")).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 4000", "3, 4000", "3, 9000"})
+  void timelyCommitSucceedsUnderLyingLeadersOfOtherRegions(int regionCount, long lagMillis)
+      throws ReflectiveOperationException {
+    createRegions(regionCount);
+    startNetwork(0);
+    Instant deadline = getTimeIn(12_000);
+    TransferReceipt reservation = createReservation(deadline);
+    backdateOtherRegions(regionCount, lagMillis);
+    simulation.runFor(Duration.between(getTimeIn(0), deadline.minusMillis(500)));
+
+    assertCommitSucceeds(reservation);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Rules.V4, Rules.V5})
+  void timelyCommitSucceedsAtAFastHomeWhileARegionIsDown(int rulesVersion) {
+    simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4), rulesVersion);
+    startNetwork(3_600_000);
+    simulation.getReplicas(1).forEach(SimulatedReplica::kill);
+    Instant deadline = getTimeIn(75_000);
+    simulation.runFor(Duration.ofSeconds(10));
+    TransferReceipt reservation = createReservation(deadline);
+    simulation.runFor(Duration.between(getTimeIn(0), deadline.minusMillis(2_500)));
+
+    assertCommitSucceeds(reservation);
+  }
+
+  /** In each other region, the clocks differ by seconds, and one is wrong by an hour. */
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600_000, 3_600_000})
+  void skewedClocksOfOtherRegionsReplaceNoLeader(long wrongOffsetMillis) {
+    homeId = 1;
+    long[] offsetsMillis = {-2_000, 0, wrongOffsetMillis, wrongOffsetMillis < 0 ? 2_000 : -1_000};
+    for (int index = 0; index < offsetsMillis.length; index++) {
+      simulation.getReplicas(0).get(index).setClockOffsetMillis(offsetsMillis[index]);
+      simulation.getReplicas(2).get(index).setClockOffsetMillis(offsetsMillis[index]);
+    }
+    startNetwork(0);
+
+    assertCommitsAroundDeadlinesReplaceNoLeader();
+  }
+
+  @Test
+  void commitsAroundTheirDeadlinesReplaceNoLeaderWhileOtherRegionsBackdate()
+      throws ReflectiveOperationException {
+    startNetwork(0);
+    backdateOtherRegions(3, 4_000);
+
+    assertCommitsAroundDeadlinesReplaceNoLeader();
+  }
+
+  private void backdateOtherRegions(int endClusterId, long lagMillis)
+      throws ReflectiveOperationException {
+    for (int clusterId = 1; clusterId < endClusterId; clusterId++) {
+      backdateBatches(requireNonNull(simulation.findLeader(clusterId)), lagMillis);
+    }
   }
 
   @ParameterizedTest
@@ -223,6 +314,11 @@ class LateRequestTest {
   void commitsAroundTheirDeadlinesReplaceNoLeader(long clockOffsetMillis) {
     homeId = 1;
     startNetwork(clockOffsetMillis);
+
+    assertCommitsAroundDeadlinesReplaceNoLeader();
+  }
+
+  private void assertCommitsAroundDeadlinesReplaceNoLeader() {
     Instant firstDeadline = getTimeIn(40_000);
     List<TransferReceipt> reservations = new ArrayList<>();
     for (int index = 0; index < 30; index++) {
@@ -340,6 +436,27 @@ class LateRequestTest {
     assertNotPaid(getHomeBank().commitReservation(createId(), reservation, 1));
   }
 
+  /** The home receives the failed region's last batches only after its pause. */
+  @ParameterizedTest
+  @CsvSource({"4, 10", "5, 10", "5, 40"})
+  void lateCommitFailsAtASlowHomeThatWasPausedWhenARegionFailed(int rulesVersion, int pauseSeconds) {
+    simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4), rulesVersion);
+    simulation.getReplicas(homeId).forEach(voter -> voter.setClockOffsetMillis(-8_000));
+    simulation.start();
+    new SettlementTraffic(simulation, new SettlementChecker()).openAccounts();
+    simulation.runFor(Duration.ofSeconds(3));
+    simulation.getReplicas(homeId).forEach(voter -> voter.setPaused(true));
+    simulation.runFor(Duration.ofMillis(1_500));
+    simulation.getReplicas(1).forEach(SimulatedReplica::kill);
+    simulation.runFor(Duration.ofSeconds(pauseSeconds));
+    simulation.getReplicas(homeId).forEach(voter -> voter.setPaused(false));
+    simulation.runFor(Duration.ofSeconds(10));
+    TransferReceipt reservation = createReservation(getTimeIn(3_000));
+    simulation.runFor(Duration.ofSeconds(4));
+
+    assertNotPaid(getHomeBank().commitReservation(createId(), reservation, 1));
+  }
+
   @Test
   void lateCommitAmongPaymentsFailsAtASlowHomeWhileARegionIsDown() {
     startNetwork(-30_000);
@@ -364,6 +481,76 @@ class LateRequestTest {
     simulation.runFor(Duration.ofSeconds(6));
 
     assertNotPaid(getHomeBank().commitReservation(createId(), reservation, 1));
+  }
+
+  /** The SDKs of 0.4.0 put commits and payments into one request. */
+  @Test
+  void lateCommitOfAMixedRequestFailsAtASlowHomeWhileTheOtherRegionsPause() {
+    startNetwork(-8_000);
+    Instant deadline = getTimeIn(3_000);
+    TransferReceipt reservation = createReservation(deadline);
+    pauseOtherRegionsAround(deadline);
+
+    List<Transfer> transfers = submitMixedRequest(reservation);
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation.getReplicas().forEach(replica -> replica.setPaused(false));
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(listResults(transfers))
+        .hasSameSizeAs(transfers)
+        .filteredOn(result -> result != ResultCode.OK)
+        .singleElement()
+        .isIn(ResultCode.DEADLINE_PASSED, ResultCode.RESERVATION_NOT_OPEN);
+  }
+
+  @Test
+  void lateCommitOfAMixedRequestFailsAtASlowHomeWhileARegionIsDown() {
+    startNetwork(-30_000);
+
+    List<Transfer> transfers = submitMixedRequest(createReservationAndStopARegion());
+    simulation.runFor(Duration.ofSeconds(40));
+
+    assertThat(listResults(List.of(transfers.get(MIXED_COMMIT_INDEX))))
+        .doesNotContain(ResultCode.OK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A request is ordered as a whole; see journal/bugs/late-commit-succeeds.md.",
+      withExceptions = AssertionError.class)
+  void lateCommitDoesNotExpireThePaymentsOfAMixedRequestWhileARegionIsDown() {
+    startNetwork(-30_000);
+
+    List<Transfer> transfers = submitMixedRequest(createReservationAndStopARegion());
+    simulation.runFor(Duration.ofSeconds(40));
+
+    assertThat(listResults(transfers)).hasSameSizeAs(transfers);
+  }
+
+  private List<Transfer> submitMixedRequest(TransferReceipt reservation) {
+    List<Transfer> transfers = new ArrayList<>();
+    for (int count = 0; count < 20; count++) {
+      transfers.add(createHomePayment());
+    }
+    transfers.add(
+        MIXED_COMMIT_INDEX,
+        reservation.getEntry().createCommit(reservation.getPosition(), createId(), 1));
+    FrameClient client =
+        new FrameClient(simulation, requireNonNull(simulation.findLeader(homeId)))
+            .authenticateBank(getHomeBankId());
+    client.submit(getHomeBankId(), transfers);
+    return transfers;
+  }
+
+  /** Returns the results of those {@code transfers} that the ledger has recorded. */
+  private List<ResultCode> listResults(List<Transfer> transfers) {
+    List<UUID> ids = transfers.stream().map(Transfer::id).toList();
+    return simulation.getOrderChecker().getEntries().stream()
+        .filter(TransferEntry.class::isInstance)
+        .map(TransferEntry.class::cast)
+        .filter(entry -> ids.contains(entry.transfer().id()))
+        .map(TransferEntry::result)
+        .toList();
   }
 
   private CompletableFuture<Outcome> submitRequest(
@@ -433,11 +620,11 @@ class LateRequestTest {
   }
 
   private void assertNotPaid(CompletableFuture<Outcome> commit) {
-    assertThat(
-            await(commit) instanceof Outcome.Saved saved
-                && saved.receipt().getResult() == ResultCode.OK)
-        .as("the late commit is paid")
-        .isFalse();
+    assertThat(isPaid(commit)).as("the late request succeeds").isFalse();
+  }
+
+  private boolean isPaid(CompletableFuture<Outcome> outcome) {
+    return await(outcome) instanceof Outcome.Saved saved && saved.receipt().getResult().isSuccess();
   }
 
   private void createRegions(int regionCount) {
