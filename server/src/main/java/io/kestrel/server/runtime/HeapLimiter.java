@@ -21,24 +21,28 @@ public final class HeapLimiter {
 
   /** From now on, collects the old generation of this process whenever it passes its limit. */
   public static void install() {
+    install(MIN_LIMIT_BYTES);
+  }
+
+  static void install(long minLimitBytes) {
     for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
       // Young generations support no threshold.
       if (pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported()) {
         ((NotificationEmitter) ManagementFactory.getMemoryMXBean())
-            .addNotificationListener((_, _) -> collectGarbage(pool), null, null);
-        updateLimit(pool);
+            .addNotificationListener((_, _) -> collectGarbage(pool, minLimitBytes), null, null);
+        updateLimit(pool, minLimitBytes);
       }
     }
   }
 
-  private static void collectGarbage(MemoryPoolMXBean oldGeneration) {
+  private static void collectGarbage(MemoryPoolMXBean oldGeneration, long minLimitBytes) {
     System.gc();
-    updateLimit(oldGeneration);
+    updateLimit(oldGeneration, minLimitBytes);
   }
 
-  private static void updateLimit(MemoryPoolMXBean oldGeneration) {
+  private static void updateLimit(MemoryPoolMXBean oldGeneration, long minLimitBytes) {
     MemoryUsage usage = oldGeneration.getUsage();
-    long limitBytes = Math.max(MIN_LIMIT_BYTES, LIMIT_TO_LIVE_RATIO * usage.getUsed());
+    long limitBytes = Math.max(minLimitBytes, LIMIT_TO_LIVE_RATIO * usage.getUsed());
     oldGeneration.setUsageThreshold(
         usage.getMax() < 0 ? limitBytes : Math.min(limitBytes, usage.getMax()));
   }

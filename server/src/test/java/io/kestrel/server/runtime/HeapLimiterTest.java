@@ -10,7 +10,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.api.Timeout;
 
 class HeapLimiterTest {
@@ -20,27 +21,29 @@ class HeapLimiterTest {
   private static final int LIVE_ARRAY_COUNT = 96;
 
   private static final int TOTAL_ARRAY_COUNT = 3_000;
-  private static final long MAX_PEAK_BYTES = 512L << 20;
 
-  @Test
+  /** The peak may exceed the limit by 96 MiB, since one young collection promotes up to 72. */
+  @ParameterizedTest
+  @CsvSource({"192, 288", "320, 416"})
   @Timeout(120)
-  void promotedGarbageDoesNotGrowTheHeapToItsMaximum() throws Exception {
+  void promotedGarbageDoesNotGrowTheHeapToItsMaximum(long limitMebibytes, long maxPeakMebibytes) throws Exception {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ServerJvmOptions.listOptions(List.of()));
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), getClass().getName()));
+    command.add(Long.toString(limitMebibytes << 20));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
 
     List<String> output = process.inputReader().lines().toList();
 
     assertThat(process.waitFor()).as("%s", output).isZero();
     assertThat(Long.parseLong(output.getLast()))
-        .isBetween(HeapLimiter.MIN_LIMIT_BYTES, MAX_PEAK_BYTES);
+        .isBetween(limitMebibytes << 20, maxPeakMebibytes << 20);
   }
 
   /** Promotes garbage, and prints the old generation's peak. Waits for each due collection. */
   public static void main(String[] arguments) {
-    HeapLimiter.install();
+    HeapLimiter.install(Long.parseLong(arguments[0]));
     MemoryPoolMXBean oldGeneration =
         ManagementFactory.getMemoryPoolMXBeans().stream()
             .filter(pool -> pool.getName().contains("Old"))

@@ -55,9 +55,19 @@ final class CombinedScenario implements Scenario {
   private final Simulation simulation;
   private final boolean hasUnmigratedBanks;
   private final boolean hasReturnInGap;
+  private final boolean hasUniformAbsences;
   private final List<TransferKey> unsignedKeys = new ArrayList<>();
 
   CombinedScenario(long seed) {
+    this(seed, /* hasUniformAbsences= */ false);
+  }
+
+  /**
+   * @param hasUniformAbsences whether any region is absent equally often, after up to two moves at
+   *     short intervals, and no bank migrates in advance
+   */
+  CombinedScenario(long seed, boolean hasUniformAbsences) {
+    this.hasUniformAbsences = hasUniformAbsences;
     random = new SplittableRandom(~seed);
     hasUnmigratedBanks = seed % 4 == 0;
     hasReturnInGap = seed % 4 == 1;
@@ -108,7 +118,7 @@ final class CombinedScenario implements Scenario {
               Scope.NETWORK, List.of(operator.createActivation(Rules.LATEST, clusterIds))),
           TIMEOUT);
     }
-    if (hasUnmigratedBanks) {
+    if (hasUnmigratedBanks && !hasUniformAbsences) {
       BankClient payer = simulation.getBanks().getClient(0);
       simulation.await("a migration", payer.migrateBank(KeyPolicy.values()[0]), TIMEOUT);
     }
@@ -121,7 +131,7 @@ final class CombinedScenario implements Scenario {
     for (int count = 0; count < ABSENCE_COUNT; count++) {
       extremeAmounts.submitBurst();
       extremeAmounts.submitBurst();
-      runAbsence(faults, selectAbsentRegion(faults));
+      runAbsence(faults, hasUniformAbsences ? random.nextInt(REGION_COUNT) : selectAbsentRegion(faults));
       IndexChecker.checkAbsentKeys(simulation, unsignedKeys);
     }
     IndexChecker.checkResolvedIds(simulation, TIMEOUT);
@@ -153,13 +163,13 @@ final class CombinedScenario implements Scenario {
         new LyingBank(simulation, SimulatedBanks.getFirstBankId(clusterId) + 1);
     residentBank.sendFurtherUetr(clusterId);
     faults.injectFaults(Duration.ofSeconds(1), MEAN_FAULT_GAP_MILLIS);
-    for (int count = random.nextInt(1, 3); count > 0; count--) {
+    for (int count = random.nextInt(hasUniformAbsences ? 0 : 1, 3); count > 0; count--) {
       int bankId = SimulatedBanks.getFirstBankId(random.nextInt(REGION_COUNT));
       var _ =
           simulation
               .getOperator()
               .moveBank(bankId, random.nextBoolean() ? clusterId : random.nextInt(REGION_COUNT));
-      simulation.runFor(Duration.ofMillis(random.nextLong(1_200)));
+      simulation.runFor(Duration.ofMillis(random.nextLong(hasUniformAbsences ? 600 : 1_200)));
     }
     Cancellable partition =
         simulation

@@ -16,6 +16,8 @@ public enum ScenarioKind {
   RUNS,
   MOVES,
   COMBINED,
+  /** {@link #COMBINED} with uniform draws of absences, which may follow a move closely, or none. */
+  ABSENCES,
   /** {@link #MIXED} with reservations, groups, returns and freezes in its traffic. */
   SETTLEMENT;
 
@@ -38,6 +40,7 @@ public enum ScenarioKind {
       case ARCHIVE -> new ArchiveScenario(seed);
       case MOVES -> new BankMoveScenario(seed);
       case COMBINED -> new CombinedScenario(seed);
+      case ABSENCES -> new CombinedScenario(seed, /* hasUniformAbsences= */ true);
       case RUNS -> new IdRunScenario(seed);
     };
   }

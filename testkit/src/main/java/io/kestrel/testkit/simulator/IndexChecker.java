@@ -5,7 +5,6 @@ import io.kestrel.core.replica.Replica;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.ledger.Bank;
 import io.kestrel.protocol.entry.Entry;
-import io.kestrel.protocol.entry.EntryKeys;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.time.Duration;
@@ -99,7 +98,7 @@ public final class IndexChecker {
    */
   private static List<TransferKey> listCoveredKeys(Replica replica, TransferEntry entry) {
     IndexCoverage coverage = replica.getStateSync().getIndexCoverage();
-    return EntryKeys.listKeys(entry.toBytes()).stream()
+    return RecordedKeys.listKeys(entry).stream()
         .filter(
             key ->
                 !key.equals(TransferKey.createReservationEndKey(key.idHigh()))

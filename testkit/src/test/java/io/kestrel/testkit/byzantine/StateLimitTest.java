@@ -65,17 +65,38 @@ class StateLimitTest {
         .forEach(voter -> voter.setMaxHeapBytes(8L << 30));
     simulation.start().runFor(Duration.ofSeconds(1));
     long sequence = getNextSequence();
-    byte[] message = new ControlMessage(List.of(createCommand()), List.of(), List.of()).toBytes();
 
-    for (int count = 0; count < 10; count++) {
+    sendCommand(sender, 10);
+
+    assertThat(voters.getFirst().getReplica().getStatus().ordering().view()).isEqualTo(viewCount);
+    assertThat(getNextSequence() > sequence).isEqualTo(isExecuted);
+  }
+
+  /**
+   * A leader with a small heap drops the command by its limit, exactly as a liar can. Its successor
+   * orders it once the command's reservation of 20 s has ended.
+   */
+  @Test
+  void commandExecutesAlthoughALeaderCensorsItByALowLimit() {
+    ScriptedLiar sender = new ScriptedLiar(simulation, voters.getLast());
+    voters.subList(1, 4).forEach(voter -> voter.setMaxHeapBytes(8L << 30));
+    simulation.start().runFor(Duration.ofSeconds(1));
+    long sequence = getNextSequence();
+
+    sendCommand(sender, 44);
+
+    assertThat(voters.getFirst().getReplica().getStatus().ordering().view()).isEqualTo(1);
+    assertThat(getNextSequence()).isEqualTo(sequence + 1);
+  }
+
+  private void sendCommand(ScriptedLiar sender, int attemptCount) {
+    byte[] message = new ControlMessage(List.of(createCommand()), List.of(), List.of()).toBytes();
+    for (int count = 0; count < attemptCount; count++) {
       for (SimulatedReplica voter : voters.subList(0, 3)) {
         sender.send(voter.getMember().identityKey(), Topic.CONTROL_RECORDS, message);
       }
       simulation.runFor(Duration.ofMillis(500));
     }
-
-    assertThat(voters.getFirst().getReplica().getStatus().ordering().view()).isEqualTo(viewCount);
-    assertThat(getNextSequence() > sequence).isEqualTo(isExecuted);
   }
 
   private EncodedCommand createCommand() {

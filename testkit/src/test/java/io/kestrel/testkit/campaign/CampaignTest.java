@@ -111,6 +111,13 @@ class CampaignTest {
             "lie_unsigned_request");
   }
 
+  @Test
+  void regionsRecordEachKeyOnceAfterUniformlyDrawnAbsences() {
+    assertThat(Campaign.runSeeds(ScenarioKind.ABSENCES, 1, 4, _ -> {}).failureBySeed())
+        .as("replay with: kestrel simulate --scenario absences --seeds 1 --first-seed SEED")
+        .isEmpty();
+  }
+
   /** A detector of {@code MutationTest}, which stops at the first failure. */
   void runCombinedSeeds(int firstSeed, int seedStep, int seedCount) {
     for (int index = 0; index < seedCount; index++) {

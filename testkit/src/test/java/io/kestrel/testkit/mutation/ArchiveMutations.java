@@ -89,8 +89,8 @@ final class ArchiveMutations {
             "storage.DirectoryStorage",
             ".forEach(directory::reloadFromDisk)",
             ".forEach(_ -> {})",
-            CAMPAIGN,
-            "P[0-9]|every voter has the whole ledger"),
+            Detector.create("disk.EntryStoreTest", "entriesOfAFailedSyncAreWrittenAgainAfterARestart"),
+            "the entries from position=10 .* are missing or damaged"),
         new Mutation(
             "archive: an unreadable object is not damaged",
             "core.sync.archive.RangeVerifier",

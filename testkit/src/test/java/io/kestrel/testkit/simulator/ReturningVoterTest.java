@@ -3,6 +3,7 @@ package io.kestrel.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Outcome;
+import io.kestrel.core.pool.PendingRequest;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -10,7 +11,10 @@ import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.testkit.disk.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import io.kestrel.protocol.transfer.Request;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -199,6 +203,46 @@ class ReturningVoterTest extends MembershipScenario {
     assertThat(outcome).isNotDone();
     followers.getLast().start();
     assertThat(simulation.await("the outcome", outcome, TIMEOUT)).isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
+  void votersReplaceTheLeaderAndSaveAnAdmittedRequestAfterAKillUnderTraffic()
+      throws ReflectiveOperationException {
+    startNetwork(4, 4);
+    List<SimulatedReplica> followers = listFollowers(FRANKFURT);
+    createIndexGap(followers.get(0));
+    createIndexGap(followers.get(1));
+
+    Transfer transfer = simulation.getBanks().createTransfer(BANK_ID);
+    var outcome = simulation.getBanks().submit(BANK_ID, transfer);
+    while (!isPooled(getLeader(FRANKFURT), transfer)) {
+      assertThat(outcome).isNotDone();
+      simulation.runFor(Duration.ofNanos(100_000));
+    }
+    followers.getLast().kill();
+    runUntil(
+        "the leader is replaced",
+        () -> followers.stream().anyMatch(voter -> voter.equals(simulation.findLeader(FRANKFURT))));
+    simulation.runFor(Duration.ofMillis(500));
+
+    assertOtherRegionCommits();
+    assertThat(outcome).isNotDone();
+    followers.getLast().start();
+    assertThat(simulation.await("the outcome", outcome, TIMEOUT)).isInstanceOf(Outcome.Saved.class);
+  }
+
+  private static boolean isPooled(SimulatedReplica voter, Transfer transfer)
+      throws ReflectiveOperationException {
+    Object table =
+        ReviewScenario.readField(voter.getReplica(), "ordering", "requests", "table", "requests");
+    for (Object pending : ((Map<?, ?>) table).values()) {
+      Request request = ((PendingRequest) pending).request;
+      if (IntStream.range(0, request.getTransferCount())
+          .anyMatch(index -> request.getTransfer(index).id().equals(transfer.id()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Test
