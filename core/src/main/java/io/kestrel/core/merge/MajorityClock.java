@@ -61,7 +61,11 @@ public final class MajorityClock {
   /** The first own batch that this process has seen arrive. */
   private long firstLiveHeight = Long.MAX_VALUE;
 
-  public MajorityClock(ChainStore chains, ClusterClock clusterClock, RegionClocks regionClocks, Scheduler scheduler) {
+  public MajorityClock(
+      ChainStore chains,
+      ClusterClock clusterClock,
+      RegionClocks regionClocks,
+      Scheduler scheduler) {
     this.chains = chains;
     this.clusterClock = clusterClock;
     this.regionClocks = regionClocks;
@@ -93,7 +97,8 @@ public final class MajorityClock {
    * Returns the current bound, or {@link #UNBOUNDED} until a majority has imported a batch that
    * this process has seen arrive.
    *
-   * @param sampleCount the tightest bound of so many headers, up to {@link #MAX_SAMPLE_COUNT}, counts for each region
+   * @param sampleCount the tightest bound of so many headers, up to {@link #MAX_SAMPLE_COUNT},
+   *     counts for each region
    */
   public long computeMaxTimeMillis(Topology topology, int sampleCount) {
     Chain own = chains.findOwnChain();

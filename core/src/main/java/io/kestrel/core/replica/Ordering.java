@@ -126,7 +126,9 @@ final class Ordering {
             () -> pacer.getIntervalNanos() - pacer.getBaseIntervalNanos(),
             environment);
     checker = new RequestChecker<>(signing, idIndex, storage.entries(), environment);
-    regionClocks = new RegionClocks(chains, ledger, directory, state.clock, environment.network(), environment.scheduler());
+    regionClocks =
+        new RegionClocks(
+            chains, ledger, directory, state.clock, environment.network(), environment.scheduler());
     requests = createRequestPool(coverage);
     controlRecords =
         new ControlRecordPool(

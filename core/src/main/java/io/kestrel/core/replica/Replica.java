@@ -410,7 +410,8 @@ public final class Replica {
         Topic.READ_BARRIERS,
         Senders.OWN_CLUSTER,
         (_, message) -> ordering.readBarriers.onMessage(message));
-    dispatcher.addRoute(Topic.CLOCK_READINGS, Senders.KNOWN_PEERS, ordering.regionClocks::onMessage);
+    dispatcher.addRoute(
+        Topic.CLOCK_READINGS, Senders.KNOWN_PEERS, ordering.regionClocks::onMessage);
     dispatcher.addRoute(Topic.HEALTH, Senders.OWN_CLUSTER, health::onMessage);
     dispatcher.addRoute(
         Topic.ACCEPTANCES, Senders.KNOWN_PEERS, ordering.acceptanceVoter::onMessage);

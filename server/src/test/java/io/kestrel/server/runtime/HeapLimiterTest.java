@@ -10,9 +10,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.Timeout;
 
 class HeapLimiterTest {
   private static final int ARRAY_BYTES = 1 << 20;
@@ -26,7 +26,8 @@ class HeapLimiterTest {
   @ParameterizedTest
   @CsvSource({"192, 288", "320, 416"})
   @Timeout(120)
-  void promotedGarbageDoesNotGrowTheHeapToItsMaximum(long limitMebibytes, long maxPeakMebibytes) throws Exception {
+  void promotedGarbageDoesNotGrowTheHeapToItsMaximum(long limitMebibytes, long maxPeakMebibytes)
+      throws Exception {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ServerJvmOptions.listOptions(List.of()));

@@ -131,7 +131,8 @@ final class CombinedScenario implements Scenario {
     for (int count = 0; count < ABSENCE_COUNT; count++) {
       extremeAmounts.submitBurst();
       extremeAmounts.submitBurst();
-      runAbsence(faults, hasUniformAbsences ? random.nextInt(REGION_COUNT) : selectAbsentRegion(faults));
+      runAbsence(
+          faults, hasUniformAbsences ? random.nextInt(REGION_COUNT) : selectAbsentRegion(faults));
       IndexChecker.checkAbsentKeys(simulation, unsignedKeys);
     }
     IndexChecker.checkResolvedIds(simulation, TIMEOUT);

@@ -30,7 +30,9 @@ final class RecordedKeys {
     Action action = transfer.action();
     int bankId = entry.bankId();
     List<TransferKey> keys = new ArrayList<>();
-    if (!(action instanceof Action.Expiry || action instanceof Action.Leg || entry.isCreditCopy())) {
+    if (!(action instanceof Action.Expiry
+        || action instanceof Action.Leg
+        || entry.isCreditCopy())) {
       keys.add(TransferKey.create(bankId, transfer.id()));
     }
     UUID alternateId = transfer.alternateId();

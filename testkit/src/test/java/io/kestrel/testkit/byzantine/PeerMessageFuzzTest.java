@@ -16,10 +16,10 @@ import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
-import io.kestrel.testkit.fixture.ByteMutator;
-import io.kestrel.testkit.simulator.SimulatedBanks;
 import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.testkit.fixture.ByteMutator;
+import io.kestrel.testkit.simulator.SimulatedBanks;
 import io.kestrel.testkit.simulator.SimulatedReplica;
 import io.kestrel.testkit.simulator.Simulation;
 import io.kestrel.testkit.simulator.SimulationSettings;
@@ -193,9 +193,12 @@ class PeerMessageFuzzTest {
 
   /** A deadline makes the voters request readings of the other regions' clocks. */
   private void submitReservation() {
-    long deadlineMillis = simulation.getReplicas().getFirst().getReplica().getStatus().ordering().chainTimeMillis() + Duration.ofHours(1).toMillis();
+    long deadlineMillis =
+        simulation.getReplicas().getFirst().getReplica().getStatus().ordering().chainTimeMillis()
+            + Duration.ofHours(1).toMillis();
     Transfer payment = new Transfer(new UUID(7, 1), UNKNOWN_ACCOUNT, 0, 1, "EUR", new byte[0]);
-    var _ = simulation.getBanks().submit(0, payment.withAction(new Action.Reservation(deadlineMillis)));
+    var _ =
+        simulation.getBanks().submit(0, payment.withAction(new Action.Reservation(deadlineMillis)));
   }
 
   /** Only a liar that checks for its leader attests, so every cluster gets large requests. */

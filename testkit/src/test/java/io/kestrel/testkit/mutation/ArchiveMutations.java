@@ -89,7 +89,8 @@ final class ArchiveMutations {
             "storage.DirectoryStorage",
             ".forEach(directory::reloadFromDisk)",
             ".forEach(_ -> {})",
-            Detector.create("disk.EntryStoreTest", "entriesOfAFailedSyncAreWrittenAgainAfterARestart"),
+            Detector.create(
+                "disk.EntryStoreTest", "entriesOfAFailedSyncAreWrittenAgainAfterARestart"),
             "the entries from position=10 .* are missing or damaged"),
         new Mutation(
             "archive: an unreadable object is not damaged",

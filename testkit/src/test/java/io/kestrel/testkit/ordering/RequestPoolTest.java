@@ -558,7 +558,13 @@ class RequestPoolTest {
   private MajorityClock createMajorityClock(PeerDirectory directory, Scheduler scheduler) {
     ClusterClock clock = new ClusterClock(directory, scheduler);
     RegionClocks regionClocks =
-        new RegionClocks(harness.chains, harness.executor.getLedger(), directory, clock, new RecordingNetwork(), scheduler);
+        new RegionClocks(
+            harness.chains,
+            harness.executor.getLedger(),
+            directory,
+            clock,
+            new RecordingNetwork(),
+            scheduler);
     return new MajorityClock(harness.chains, clock, regionClocks, scheduler);
   }
 

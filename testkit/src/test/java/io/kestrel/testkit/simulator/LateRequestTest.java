@@ -439,7 +439,8 @@ class LateRequestTest {
   /** The home receives the failed region's last batches only after its pause. */
   @ParameterizedTest
   @CsvSource({"4, 10", "5, 10", "5, 40"})
-  void lateCommitFailsAtASlowHomeThatWasPausedWhenARegionFailed(int rulesVersion, int pauseSeconds) {
+  void lateCommitFailsAtASlowHomeThatWasPausedWhenARegionFailed(
+      int rulesVersion, int pauseSeconds) {
     simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4), rulesVersion);
     simulation.getReplicas(homeId).forEach(voter -> voter.setClockOffsetMillis(-8_000));
     simulation.start();
