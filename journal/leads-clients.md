@@ -8,6 +8,7 @@ Independent, model-run tests and reviews suspected these. Each verdict is by rea
 | --- | --- |
 | Behind a load balancer, one gateway refuses a retry while another's attempt later settles. | That attempt may still be in the other gateway's queue, where no voter knows it. Only an entry can exclude it, and a region in an outage records none. Answering unknown instead would end every refusal, which P6 promises. A gateway now [asks the voters that answer](bugs/refusal-without-lookup.md), and each refusal's `detail` says to cancel first. |
 | After a restore of all `.sent` files and `.extent` from an older copy, the client refuses an ID that it had sent. | A restored snapshot equals a state from which nothing more was sent, so it is another client. The same look-up finds the ID while f + 1 voters answer. Comparing inodes would miss a volume's snapshot, and would take a state that was moved to a new disk for damaged. |
+| A new client whose connections take over 8 s is refused in a healthy region. | Until a voter answers, it cannot tell that from a network that hangs, which it must report within 9 s. The refusal is true. A pause of its own process does not count, since it counts ticks. |
 
 ## Refuted
 
@@ -17,6 +18,8 @@ Independent, model-run tests and reviews suspected these. Each verdict is by rea
 | One sent key in a JSON batch delays the refusal of the others. | A batch has one response, which must wait for that key. A batch of UUIDs still refuses each new key alone. One that reads first reports all as unknown at its deadline, which is safe. |
 | A custom store loses the network epoch and the retirements. | Both are in its `ClientState`, and the homes are in its filter: `SuccessorRefusalTest.customStoreRemembersTheHomesAcrossARestart`. |
 | A gateway that starts while the only region has no quorum gives no stale reads. | No quorum has confirmed its voters, so [it can trust no answer](bugs/read-without-quorum-reports-behind.md). Its error names the outage. |
+| Concurrent commands of operators take each other's sequence number without end. | A command loses its number only to one that has executed, so each loss is another's progress. No program repeats a command by itself, and a rejected one holds no number. |
+| A region that became active after all lower IDs were retired, or that a client trusts only by a pin, [exports no receipt](bugs/only-retired-regions-known.md). | Both were fixed earlier. A pinned client learns the addition's signers from the topology: `RetiredGenesisClientTest`. |
 
 ## Fixed with other bugs
 
@@ -44,9 +47,6 @@ Independent, model-run tests and reviews suspected these. Each verdict is by rea
 
 | lead | state |
 | --- | --- |
-| Retries of old IDs [delay a connection's new transfers](bugs/cpu-shortage-collapse.md#retries-of-old-ids). | Replicas [no longer prove ended calls](bugs/expired-retries-block-later-ones.md), which may have been the cause of the missing outcomes. The run was not repeated. A request still holds the window until its last retry is proved; nothing else limits those proofs. |
-| A command is refused if [two addresses of each name drop packets](bugs/first-address-blocks-commands.md), or if its start stalls for 7 s. | The refusal is true. gRPC dials addresses concurrently only with two experimental, JVM-wide flags. Its `round_robin` policy would keep a connection to every address. Neither was tried. |
-| `status` [exited with 1 directly after `dev up`](test-races.md). | `dev up` waits until each region has accepted writes once, and `status` requires that of all at one moment. Replicas that have just started on busy cores [refuse at times](cpu-shortage.md), so both may have been right. It was not reproduced. |
-| A region that became active after all lower IDs were retired [exports no receipt](bugs/only-retired-regions-known.md). | Not attempted. |
 | A cold gateway's reads took 6 to 9 s at 88,000 incoming legs a second. | Seen in one of six runs, and not repeated. |
-| An outside checker of clients' records misses its deadline for recovery. | Eight runs had all kinds of traffic on 4 saturated cores; the checker asks for 8. None had a wrong outcome, and three passed. In the other five, which include all four of its plan of bank moves, operators' commands had not ended after 90 s: they timed out, or lost their sequence number to each other. Commands took up to 46 s there. No run had idle cores, so the cause is not proved. |
+| An outside checker of clients' records has not passed its plan of bank moves. | Five runs on saturated cores missed its deadline for recovery. In the one that was traced, the checker's move into a region lost to that region's retirement, and it repeated the move against `wrong_region_state`. No run had idle cores. |
+| While the quorum needs a voter with remote ID runs, [new payments among old retries](bugs/resend-refuses-new-payments.md) can be refused. | `ReadBudgetTest` has the expected failure. The SDK could send retries in their own requests, but it knows only its own, and would reorder a bank's transfers. |

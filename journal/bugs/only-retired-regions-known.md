@@ -15,7 +15,7 @@ The result counts only if it retires every known cluster. Accepting it whenever 
 
 **Receipts.** Such a client at first exported no receipt, because a receipt file needed an older cluster's receipt of the addition. Version 2 of the file holds the proofs of additions instead, as *endorsements*.
 The exporter first followed only signers with lower IDs, and so found none for a region that became active after all those were retired. It now follows signers that became active earlier, which excludes cycles too.
-A client that trusts a region only by a pin exports such a file as well, if it knows a signer of the addition.
+A client that trusts a region only by a pin exports such a file as well, once it has followed the topology.
 
 **Replicas.** A replica with an empty disk asked for these proofs only if its ledger listed it, which the genesis does not. It now also asks while it trusts no configuration of its own cluster.
 

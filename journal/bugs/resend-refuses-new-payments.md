@@ -10,4 +10,4 @@
 
 **Cost.** Such refusals remain while the quorum needs that voter. A liar can cause them while another voter of four is down.
 
-**Test.** `ReadBudgetTest.newPaymentsAmongOldRetriesDoNotWaitWhileEveryVoterHasTheRuns`.
+**Test.** `ReadBudgetTest.newPaymentsAmongOldRetriesDoNotWaitWhileEveryVoterHasTheRuns`. Its sibling `…WhileTheQuorumNeedsRemoteRuns` is the expected failure for the cost.

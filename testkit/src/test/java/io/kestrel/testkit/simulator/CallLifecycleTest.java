@@ -102,6 +102,7 @@ class CallLifecycleTest {
     READ_AVAILABLE,
     READ_NEXT,
     READ_NEXT_BY_TIMEOUT,
+    RESTORE_ADDED_IDS,
     SIGN_GROUP,
     VERIFY_PREFIX
   }
@@ -243,6 +244,7 @@ class CallLifecycleTest {
       case READ_AVAILABLE -> readFeed(bank, Feed::readAvailable);
       case READ_NEXT -> readFeed(bank, Feed::readNext);
       case READ_NEXT_BY_TIMEOUT -> readFeed(bank, feed -> feed.readNext(bank.getTimeout()));
+      case RESTORE_ADDED_IDS -> bank.restoreAddedIds();
       case SIGN_GROUP ->
           bank.signGroup(
               new GroupProposal(

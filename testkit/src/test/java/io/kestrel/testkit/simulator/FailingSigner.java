@@ -1,16 +1,21 @@
 package io.kestrel.testkit.simulator;
 
 import io.kestrel.client.Signer;
+import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.Signature;
 
-/** A bank's key in a token that a test can make unavailable. */
+/** A key in a token that a test can make unavailable. */
 final class FailingSigner implements Signer {
   private final Signer key;
   boolean isFailing;
 
   FailingSigner(Simulation simulation, int bankId) {
-    key = Signer.create(FastSignatureScheme.INSTANCE, simulation.getKeys().getBankKey(bankId));
+    this(simulation.getKeys().getBankKey(bankId));
+  }
+
+  FailingSigner(PrivateKey privateKey) {
+    key = Signer.create(FastSignatureScheme.INSTANCE, privateKey);
   }
 
   @Override
