@@ -80,8 +80,7 @@ class OperatorCallLifecycleTest {
                 .map(
                     method ->
                         method.getName().replaceAll("([A-Z])", "_$1").toUpperCase(Locale.ROOT)))
-        .containsExactlyInAnyOrderElementsOf(
-            Arrays.stream(Call.values()).map(Call::name).toList());
+        .containsExactlyInAnyOrderElementsOf(Arrays.stream(Call.values()).map(Call::name).toList());
   }
 
   @ParameterizedTest
@@ -157,8 +156,7 @@ class OperatorCallLifecycleTest {
 
   private SignedCommand signCommand(OperatorClient operator) {
     long sequence =
-        await(operator.readMembership()).value().view().getNetworkOperators()
-            .getNextSequence();
+        await(operator.readMembership()).value().view().getNetworkOperators().getNextSequence();
     return simulation
         .getKeys()
         .createCommandSigner(simulation.getGenesis())
