@@ -7,6 +7,7 @@ import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;
+import java.util.UUID;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -165,6 +166,23 @@ class OpenSubmissionTest extends ScriptedTestBase {
     assertThat(await(run.submit(transfer)))
         .isInstanceOf(isRefusedElsewhere ? Outcome.Unknown.class : Outcome.Saved.class);
     assertThat(isRecorded(transfer)).isEqualTo(!isRefusedElsewhere);
+  }
+
+  /** The bindings of a message's returns of one payment are such cancellations. */
+  @Test
+  void runRepeatsRefusedCancellationsThatShareAKey() {
+    getHome().getVoters().forEach(ScriptedReplica::markBanksStartedMigrated);
+    getHome().getVoters().forEach(ScriptedReplica::markBanksMigrated);
+    BankClient run = openActiveBank(openSharingConnection()).beginRun();
+    List<Transfer> cancellations =
+        List.of(
+            Transfer.createCancellation(new UUID(1, 1), transfer.id()),
+            Transfer.createCancellation(new UUID(1, 2), transfer.id()));
+    for (Transfer cancellation : cancellations) {
+      assertRefused(run.submitWhile(cancellation, () -> false), ErrorCode.BEHIND, TIMEOUT);
+    }
+
+    assertSaved(run.submitWhile(cancellations.get(1), () -> true), TIMEOUT);
   }
 
   @Test

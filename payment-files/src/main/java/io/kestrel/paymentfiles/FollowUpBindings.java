@@ -119,6 +119,12 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
                 directory ->
                     !isRouted || followUp.route().payer().mayBeBank(directory, payerBankId))
             .join();
+    if (outcome instanceof Outcome.Unknown(String detail)) {
+      // The last clause advises the caller of a cancellation.
+      throw new CommandFailure(
+          "not sent, since the record of its payer's bank has no receipt: %s; repeat the message"
+              .formatted(StringUtils.substringBeforeLast(detail, "; ")));
+    }
     if (!SubmissionWindow.isFinal(outcome)) {
       throw new CommandFailure(InstructionResult.describePending(outcome));
     }

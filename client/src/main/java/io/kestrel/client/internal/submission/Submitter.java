@@ -200,12 +200,15 @@ public final class Submitter {
     } else if (!call.tryHandOver(submission.getIds(), () -> reporter.addOutstanding(submission))) {
       return call.getUnsentOutcome().copy();
     }
-    if (call != null) {
-      submission.setBaseline(call.getBaseline(submission.getIds()));
+    // A run's cancellation moves no money, so no refusal before its own start forbids it.
+    OpenCall baselineCall =
+        call != null && (call.hasKeys() || !submission.isCancellation()) ? call : null;
+    if (baselineCall != null) {
+      submission.setBaseline(baselineCall.getBaseline(submission.getIds()));
     }
     CompletableFuture<Outcome> result =
-        call != null && !call.hasKeys()
-            ? renewBaselineOnRefusal(submission, call)
+        baselineCall != null && !baselineCall.hasKeys()
+            ? renewBaselineOnRefusal(submission, baselineCall)
             : submission.getFuture();
     int excessCount = reporter.countExcess(settings.maxOutstandingTransfers());
     if (excessCount > 0) {
@@ -214,7 +217,7 @@ public final class Submitter {
         return result;
       }
     }
-    if (call == null) {
+    if (baselineCall == null) {
       submission.setBaseline(sentIds.readBaseline(scheduler));
     }
     inbox.add(submission);
