@@ -13,7 +13,7 @@
 **Second fix.** A message of 0.4.0 has no binding, and a resend with a new `MsgId` or fewer identifiers has another key. An independent, model-run test of the clients showed the second case, and a match that was `NOOR` after the move.
 A first search of each possible bank ID missed later payments and high IDs, and its reads starved a gateway. The replicas now answer `NextIncomingPayment`: the next payer with a payment to this bank under a key.
 
-- A UETR that names one payment from before the directory's last change decides, and is bound too. So does a position in a resend, and a match whose details and agents have the entry's hashes.
+- A UETR that names one payment from before the directory's last change decides if [its entry has the message's agents](uetr-overrides-instructed-agent.md), and is bound too. So does a position in a resend, and a match whose details and agents have the entry's hashes.
 - A `TxId` alone is `PDNG` if another bank's such payment has an equal transaction, or the binding of that agent and `TxId`, which is each binding's alternate ID. Without that binding, so is a pacs.002 if such a reservation was answered.
 
 A further such test showed that any change of the directory let a wrong position or agent pass, and held a return because another bank's equal `TxId` had one. An execution now counts only if no agent that its payer still has was bound before it (`unrelatedChangeOfTheDirectoryAltersNoFollowUp`, `answerByUetrAfterTheBicMovesBindsItsAgent`).

@@ -6,15 +6,24 @@ import { useFile } from "./id-log.js";
 import type { Outcome } from "./submission.js";
 import { createItem, Kind, listKeys, NO_CONTENT, type Item } from "./transfer.js";
 
-/** A recovery count, a bank ID, an added ID, whether it is a UETR, and the first entry's ID and position. */
-const LINE = /^(\d+) (\d+) ([0-9a-f]{32}) (true|false) ([0-9a-f]{32}) (\d+);$/gm;
+/** A recovery count, a bank ID, an added ID, whether it is a UETR, and the first entry's keys and position. */
+const LINE = /^(\d+) (\d+) ([0-9a-f]{32}) (true|false) ([0-9a-f]{32}) ([0-9a-f]{32}) (\d+);$/gm;
+
+interface Link {
+  firstId: string;
+  /** The first entry's alternate ID, or else its ID. */
+  firstAlternateId: string;
+  isUetr: boolean;
+  isKept: boolean;
+}
 
 /**
- * Logs the IDs that resends add to earlier payments. A recovery can keep such a payment and void the
- * resend's entry, so afterwards the link is recorded again before that ID is sent.
+ * Logs the IDs that resends add to earlier payments. A recovery can void the resend's entry, with or
+ * without the payment's, so afterwards the link is recorded again before that ID is sent.
  */
 export class AddedIds {
-  private readonly earlierLinks = new Map<string, { firstId: string; isUetr: boolean }>();
+  private readonly earlierLinks = new Map<string, Link>();
+  private readonly addedIdsByVoidId = new Map<string, string[]>();
   private readonly writes = new Batcher((lines: string[]) => this.appendLines(lines));
 
   constructor(
@@ -24,21 +33,36 @@ export class AddedIds {
   ) {
     const hasLinks = firstVoidPositions.length > 0 && existsSync(path);
     const text = hasLinks ? readFileSync(path, "latin1") : "";
-    for (const [, count, bank, addedId, isUetr, firstId, position] of text.matchAll(LINE)) {
+    for (const [, count, bank, addedId, isUetr, firstId, alternateId, position] of text.matchAll(
+      LINE,
+    )) {
       const laterVoids = firstVoidPositions.slice(Number(count));
       const isKept = laterVoids.every((firstVoid) => BigInt(position!) < firstVoid);
-      if (laterVoids.length > 0 && isKept && Number(bank) === bankId) {
-        this.earlierLinks.set(addedId!, { firstId: firstId!, isUetr: isUetr === "true" });
+      if (laterVoids.length > 0 && Number(bank) === bankId) {
+        this.earlierLinks.set(addedId!, {
+          firstId: firstId!,
+          firstAlternateId: alternateId!,
+          isUetr: isUetr === "true",
+          isKept,
+        });
+      }
+    }
+    for (const [id, { firstId, isKept }] of this.earlierLinks) {
+      if (!isKept) {
+        this.addedIdsByVoidId.set(firstId, [...(this.addedIdsByVoidId.get(firstId) ?? []), id]);
       }
     }
   }
 
-  /** Returns a resend for each added ID. Its alternate ID is recorded, so it moves no money. */
+  /**
+   * Returns a resend for each added ID, unless `item` has a key of the first entry. Its alternate ID
+   * is the payment's, so it moves money only if that is void and not yet repeated.
+   */
   listLinks(item: Item): Item[] {
     const keys = listKeys(item);
     return keys.flatMap((id) => {
       const link = this.earlierLinks.get(id);
-      return link && !keys.includes(link.firstId)
+      return link && !keys.includes(link.firstId) && !keys.includes(link.firstAlternateId)
         ? [
             {
               ...item,
@@ -52,11 +76,27 @@ export class AddedIds {
     });
   }
 
-  /** Returns a cancellation for each added ID, which becomes a duplicate entry of its payment. */
-  listLinkCancellations(): Item[] {
-    return [...this.earlierLinks.keys()].flatMap((id) =>
-      this.listLinks(createItem({ ...NO_CONTENT, id, confirmNew: true }, Kind.Cancellation)),
-    );
+  /** Returns a cancellation for each ID that was added to a kept payment. It becomes a duplicate entry. */
+  listKeptLinks(): Item[] {
+    return [...this.earlierLinks]
+      .filter(([, { isKept }]) => isKept)
+      .map(([id, { firstId }]) => this.createCancellation(id, firstId));
+  }
+
+  /** Does the same for the other IDs of a void payment, which the saved `item` has repeated. */
+  listRepeatedLinks(item: Item): Item[] {
+    const keys = listKeys(item);
+    return [...new Set(keys.map((key) => this.earlierLinks.get(key)?.firstId ?? key))]
+      .flatMap((firstId) => this.addedIdsByVoidId.get(firstId) ?? [])
+      .filter((id) => !keys.includes(id))
+      .map((id) => this.createCancellation(id, keys.at(-1)!));
+  }
+
+  private createCancellation(id: string, alternateId: string): Item {
+    return {
+      ...createItem({ ...NO_CONTENT, id, alternateId, confirmNew: true }, Kind.Cancellation),
+      hasDerivedId: !this.earlierLinks.get(id)!.isUetr,
+    };
   }
 
   /** Returns once the IDs that `items` have added, by their `outcomes`, are durable. */
@@ -71,7 +111,7 @@ export class AddedIds {
         .filter((key) => !listKeys(first).includes(key))
         .map(
           (key) =>
-            `${key} ${key === item.id && !item.hasDerivedId} ${first.id} ${outcome.position};`,
+            `${key} ${key === item.id && !item.hasDerivedId} ${first.id} ${first.alternateId ?? first.id} ${outcome.position};`,
         );
     });
     if (lines.length > 0) {

@@ -13,6 +13,7 @@ import { awaitWithTimeout } from "./timing.js";
 import {
   createItem,
   Kind,
+  listKeys,
   MAX_TRANSFER_COUNT,
   NO_CONTENT,
   type BankKey,
@@ -141,10 +142,7 @@ export class BankClient {
    * kept. Until then, a client with another state file may pay under that ID. After an error, repeat it.
    */
   async restoreAddedIds(timeoutMillis = 30_000): Promise<void> {
-    const detail = await this.submitLinks(
-      this.addedIds.listLinkCancellations(),
-      () => timeoutMillis,
-    );
+    const detail = await this.submitLinks(this.addedIds.listKeptLinks(), () => timeoutMillis);
     if (detail !== undefined) {
       throw new Error(detail);
     }
@@ -168,15 +166,21 @@ export class BankClient {
   ): Promise<Outcome[]> {
     const keyedItems = this.keyPolicy === "uetr_only" ? items.map(omitTxId) : items;
     const links = keyedItems.flatMap((item) => this.addedIds.listLinks(item));
-    if (links.length === 0) {
+    const laterLinks = keyedItems.map((item) => this.addedIds.listRepeatedLinks(item));
+    if (links.length === 0 && laterLinks.flat().length === 0) {
       return this.runSubmission(keyedItems, timeoutMillis, isResubmission);
     }
     const deadlineMillis = performance.now() + timeoutMillis;
     const getRemainingMillis = () => Math.max(0, deadlineMillis - performance.now());
     const detail = await this.submitLinks(links, getRemainingMillis);
-    return detail === undefined
-      ? this.runSubmission(keyedItems, getRemainingMillis(), isResubmission)
-      : items.map(() => ({ status: "unknown", detail }));
+    if (detail !== undefined) {
+      return items.map(() => ({ status: "unknown", detail }));
+    }
+    const outcomes = await this.runSubmission(keyedItems, getRemainingMillis(), isResubmission);
+    // A payment is saved whether or not its other IDs are recorded again.
+    const savedLinks = laterLinks.filter((_, index) => outcomes[index]!.status === "saved");
+    await this.submitLinks(savedLinks.flat(), getRemainingMillis);
+    return outcomes;
   }
 
   /** Returns why one of `links` has no receipt, if there is such a link. */
@@ -273,17 +277,17 @@ export class BankClient {
 /** A submission's keys must be distinct, and the links of one payment share its ID. */
 function splitLinks(links: Item[]): Item[][] {
   const pages: Item[][] = [];
-  const firstIds = new Set<string | undefined>();
+  const keys = new Set<string>();
   for (const link of links) {
     if (
       pages.length === 0 ||
-      firstIds.size === MAX_TRANSFER_COUNT ||
-      firstIds.has(link.alternateId)
+      pages.at(-1)!.length === MAX_TRANSFER_COUNT ||
+      listKeys(link).some((key) => keys.has(key))
     ) {
       pages.push([]);
-      firstIds.clear();
+      keys.clear();
     }
-    firstIds.add(link.alternateId);
+    listKeys(link).forEach((key) => keys.add(key));
     pages.at(-1)!.push(link);
   }
   return pages;

@@ -85,6 +85,27 @@ for (const [keptId, addedId] of [
   });
 }
 
+for (const ids of [
+  [first, second],
+  [second, first],
+]) {
+  test(`pays a void payment once, by its ${ids[0] === first ? "first" : "added"} ID first`, async () => {
+    assert.equal(await submitPayment(first), "saved 0");
+    assert.equal(await submitPayment(first, { alternateId: second }), "saved 0");
+    await client.close();
+    region.ledger.clear();
+    client = region.openRecoveredClient();
+    await client.restoreAddedIds();
+    assert.equal(region.ledger.size, 0);
+
+    assert.equal(await submitPayment(ids[0]!), "saved 0");
+
+    assert.deepEqual([...region.ledger.keys()].sort(), [...ids].sort());
+    assert.equal(await submitPayment(ids[1]!), "saved 0");
+    assert.equal(region.paymentCount, 2);
+  });
+}
+
 test("restores the void added IDs of one payment in the ledger", async () => {
   const addedIds = [second, "0c".repeat(16)];
   assert.equal(await submitPayment(first), "saved 0");

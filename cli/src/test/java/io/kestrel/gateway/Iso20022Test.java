@@ -579,6 +579,37 @@ class Iso20022Test {
   }
 
   @Test
+  void referenceThatNamesNoCreditConfirmsNoIdentifier() throws IOException {
+    UUID uetr = UUID.randomUUID();
+    String conflict = addTransactionId(createMessage("pacs008", uetr), "FOREIGN");
+    String payment = conflict.replaceAll("<UETR>.*", "").replace("10.00", "70.00");
+    assertFile(1, payment, 0, "ACSP", "--reserve-for=1h");
+    assertFile(1, conflict, 1, "RJCT AM05", "--reserve-for=1h");
+    String answer =
+        createMessage("pacs002", uetr)
+            .replaceAll("<OrgnlTxId>.*", "<OrgnlTxId>FOREIGN</OrgnlTxId>")
+            .replace("</TxSts>", "</TxSts><ClrSysRef>20270110004711</ClrSysRef>");
+
+    assertFile(
+        2, answer.replace("<TxSts>", "<OrgnlUETR>" + uetr + "</OrgnlUETR><TxSts>"), 1, "PDNG NOOR");
+
+    assertFile(1, payment, 0, "ACSP", "--reserve-for=1h");
+    assertFile(2, answer, 0, "ACSC");
+  }
+
+  @Test
+  void uetrOutweighsNoAgentThatHasNotMoved() throws IOException {
+    UUID uetr = UUID.randomUUID();
+    assertFile(1, createMessage("pacs008", uetr), 0, "ACSC");
+    network.executeCommand(List.of(createEntry(4, "JJJJDEF0", 400L)));
+    String order = createMessage("pacs004", uetr);
+
+    assertFile(2, order.replace("AAAA", "CCCC"), 1, "PDNG RC01");
+
+    assertThat(assertFile(2, order, 0, "ACSC")).doesNotContain("already_settled");
+  }
+
+  @Test
   void unrelatedChangeOfTheDirectoryAltersNoFollowUp() throws IOException {
     network.executeCommand(List.of(createEntry(4, "WWWWDEF0", 400L)));
     String payment =

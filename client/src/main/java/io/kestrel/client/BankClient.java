@@ -266,7 +266,7 @@ public final class BankClient extends AccountReader {
 
   /**
    * Records again each ID that a resend with this state file added to a payment, if a recovery has
-   * kept the payment and voided that entry. Until then, a client with another state file would pay
+   * voided that entry and the payment is recorded. Until then, a client with another state file would pay
    * under that ID. It moves no money. After a failure, call it again.
    */
   public CompletableFuture<Void> restoreAddedIds() {

@@ -6,6 +6,7 @@ import io.kestrel.paymentfiles.iso20022.Route;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.transfer.Transfer;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,10 @@ record FollowUp(
         reader.readOptional(Amount::decode),
         reader.readString(Identifiers.MAX_TEXT_BYTES),
         reader.readString(Identifiers.MAX_TEXT_BYTES));
+  }
+
+  FollowUp withoutPosition() {
+    return new FollowUp(ids, Entry.NO_POSITION, route, originalAmount, returnedAmount, returnId, code);
   }
 
   /** Returns null unless this transaction states another amount than {@code original} has. */

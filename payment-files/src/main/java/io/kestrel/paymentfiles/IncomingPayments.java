@@ -214,6 +214,18 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
     return answer.value();
   }
 
+  /**
+   * Returns {@code followUp} without a clearing system reference that names no credit, such as that
+   * of another system, so that it confirms no other identifier.
+   */
+  FollowUp omitForeignReference(FollowUp followUp) {
+    return followUp.position() != Entry.NO_POSITION
+            && !followUp.ids().listKeys().isEmpty()
+            && findByPosition(followUp.ids(), followUp.position()) == null
+        ? followUp.withoutPosition()
+        : followUp;
+  }
+
   private @Nullable TransferReceipt findByPosition(Identifiers.Transaction ids, long position) {
     List<UUID> keys = ids.listKeys();
     if (keys.isEmpty() && bank.checkPosition(position, 0).isCompletedExceptionally()) {

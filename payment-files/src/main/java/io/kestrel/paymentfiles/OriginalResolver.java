@@ -84,6 +84,14 @@ record OriginalResolver(
         throw refusal;
       }
       incoming.router().requireBank(followUp.route().payee(), incoming.bank().getBankId());
+      // A UETR is the same on every route, so only the entry shows whom the agent named.
+      if (!FileTag.hasEqualAgents(followUp.route(), incoming.readPayersEntry(payment).getTransfer())) {
+        throw new RefusalException(
+            State.UNRESOLVED,
+            "RC01",
+            "bank %d paid this UETR at position=%d, but neither the directory nor that entry shows that the message's agent names that bank; for that payment, name the agent that it has now"
+                .formatted(payment.getEntry().getPayerBankId(), payment.getPosition()));
+      }
     }
     return bindPayment(payment, /* isRouted= */ false);
   }

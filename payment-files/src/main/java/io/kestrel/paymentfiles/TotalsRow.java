@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,8 +62,9 @@ final class TotalsRow {
    */
   boolean isTotalsRow(List<String> cells) {
     boolean hasAccount =
-        !header.getCell(cells, Column.FROM).isEmpty()
-            || !header.getCell(cells, Column.TO).isEmpty();
+        Stream.of(Column.FROM, Column.TO)
+            .map(column -> header.getCell(cells, column))
+            .anyMatch(cell -> !cell.isEmpty() && !LABEL.matcher(cell).matches());
     if (hasAccount && !header.getCell(cells, Column.CURRENCY).isEmpty()) {
       return false;
     }

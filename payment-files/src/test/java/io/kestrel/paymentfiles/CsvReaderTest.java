@@ -251,6 +251,7 @@ class CsvReaderTest {
         "id,from,to,amount,currency/A1,1.0,3.00,5,EUR",
         "id,from,to,amount,currency/A1,1,3,5,EUR/Total,,,5.00,/",
         "id,from,to,amount,currency/A1,1,3,5,EUR/Total,1,3,5,/",
+        "from,to,amount,currency,id/1,3,5,EUR,A1/Total,,5,EUR,/",
         "id;from;to;amount;currency/A1;1;3;5;EUR//;;;5,00;eur/",
         "id,from,to,amount,currency/A1,1,3,5,EUR/Total,,,5.00E+00,/",
         "id,from,to,amount,currency,name/A1,1,3,5,EUR,Total/",

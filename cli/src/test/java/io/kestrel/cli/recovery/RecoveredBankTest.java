@@ -91,6 +91,10 @@ class RecoveredBankTest {
       assertSuccess(submitAsResender(old, "resender", "--tx-id=R1", "--id=" + new UUID(4, 1)));
       assertSuccess(submitAsResender(old, "resender", "--tx-id=R2", "--id=" + new UUID(4, 2)));
       assertSuccess(submitPayment(old, "--tx-id=T4", "--id=" + new UUID(1, 6)));
+      for (int number = 1; number <= 3; number++) {
+        assertSuccess(submitPayment(old, "--tx-id=V" + number));
+        assertSuccess(submitPayment(old, "--tx-id=V" + number, "--id=" + new UUID(5, number)));
+      }
       settleGroup(old, "lost");
       assertSuccess(runAs(old, "other", "bank", "migrate", "--uetr-only"));
       assertSuccess(runAs(old, "sdk", "bank", "migrate", "--uetr-only"));
@@ -160,6 +164,29 @@ class RecoveredBankTest {
     String balanceBefore = readPayeeBalance();
 
     assertSuccess(submitPayment(next, "--tx-id=" + name));
+
+    assertThat(readPayeeBalance()).isEqualTo(balanceBefore);
+  }
+
+  @Test
+  void paysAVoidPaymentOnceByItsFirstAndItsAddedIdInEitherOrder() {
+    assertSuccess(submitPayment(next, "--tx-id=V1"));
+    assertSuccess(submitPayment(next, "--id=" + new UUID(5, 2)));
+    String balanceBefore = readPayeeBalance();
+
+    assertSuccess(submitPayment(next, "--id=" + new UUID(5, 1)));
+    assertSuccess(submitPayment(next, "--tx-id=V2"));
+
+    assertThat(readPayeeBalance()).isEqualTo(balanceBefore);
+  }
+
+  @Test
+  void repeatOfAVoidPaymentRestoresItsAddedIdForEveryMachine() throws IOException {
+    Files.copy(next.getFile("bank.toml"), next.getFile("third.toml"));
+    assertSuccess(submitPayment(next, "--tx-id=V3"));
+    String balanceBefore = readPayeeBalance();
+
+    assertSuccess(submitFromAccount(next, "third", 1, "--id=" + new UUID(5, 3)));
 
     assertThat(readPayeeBalance()).isEqualTo(balanceBefore);
   }

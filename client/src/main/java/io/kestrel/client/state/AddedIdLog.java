@@ -3,6 +3,7 @@ package io.kestrel.client.state;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.file.DurableDirectories;
 import io.kestrel.protocol.file.PrivateFiles;
 import io.kestrel.protocol.genesis.Genesis;
@@ -23,7 +24,7 @@ import java.util.regex.Pattern;
 
 /**
  * The IDs that resends have added to earlier payments, in a file that several processes append to.
- * A recovery can keep such a payment and void the resend's entry. Each line has a recovery count, a
+ * A recovery can void the resend's entry, with or without the payment's. Each line has a recovery count, a
  * bank ID, the added ID, and the fields of its {@link Link}. Thread-safe.
  */
 public final class AddedIdLog {
@@ -31,15 +32,18 @@ public final class AddedIdLog {
    * The payment of an added ID.
    *
    * @param firstId the ID of its first entry
+   * @param firstAlternateId the alternate ID of that entry, or else its ID
    * @param isUetr whether the added ID is its UETR, of which it can have only one
-   * @param firstPosition the position of its first entry
+   * @param firstPosition the position of its first entry, or {@link Entry#NO_POSITION} if a recovery has voided that
    */
-  public record Link(UUID firstId, boolean isUetr, long firstPosition) {}
+  public record Link(UUID firstId, UUID firstAlternateId, boolean isUetr, long firstPosition) {}
 
   private static final String UUID_PATTERN = "([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})";
   private static final Pattern LINE =
       Pattern.compile(
           "([0-9]{1,2}) ([0-9]{1,10}) "
+              + UUID_PATTERN
+              + " "
               + UUID_PATTERN
               + " "
               + UUID_PATTERN
@@ -58,10 +62,7 @@ public final class AddedIdLog {
     this.recoveryCount = genesis.getRecoveryCount();
   }
 
-  /**
-   * Returns the link of each key that was added, before the last recovery, to a payment that is
-   * kept.
-   */
+  /** Returns the link of each key that was added before the last recovery. */
   public Map<TransferKey, Link> readEarlierLinks() throws IOException {
     Map<TransferKey, Link> linksByKey = new HashMap<>();
     if (recoveryCount > 0 && Files.exists(file)) {
@@ -69,17 +70,17 @@ public final class AddedIdLog {
         for (String line = reader.readLine(); line != null; line = reader.readLine()) {
           Matcher fields = LINE.matcher(line);
           // An interrupted append leaves a partial line, whose outcome was not reported.
-          if (fields.matches()
-              && Integer.parseInt(fields.group(1)) < recoveryCount
-              && Long.parseLong(fields.group(6))
-                  < genesis.getFirstVoidPosition(Integer.parseInt(fields.group(1)))) {
+          if (fields.matches() && Integer.parseInt(fields.group(1)) < recoveryCount) {
+            long position = Long.parseLong(fields.group(7));
+            boolean isKept = position < genesis.getFirstVoidPosition(Integer.parseInt(fields.group(1)));
             linksByKey.put(
                 TransferKey.create(
                     Integer.parseInt(fields.group(2)), UUID.fromString(fields.group(3))),
                 new Link(
                     UUID.fromString(fields.group(4)),
-                    Boolean.parseBoolean(fields.group(5)),
-                    Long.parseLong(fields.group(6))));
+                    UUID.fromString(fields.group(5)),
+                    Boolean.parseBoolean(fields.group(6)),
+                    isKept ? position : Entry.NO_POSITION));
           }
         }
       }
@@ -97,6 +98,8 @@ public final class AddedIdLog {
             + addedId
             + " "
             + link.firstId()
+            + " "
+            + link.firstAlternateId()
             + " "
             + link.isUetr()
             + " "

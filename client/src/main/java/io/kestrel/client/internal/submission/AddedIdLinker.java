@@ -1,14 +1,19 @@
 package io.kestrel.client.internal.submission;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import io.kestrel.client.Outcome;
 import io.kestrel.client.internal.callback.Callbacks;
 import io.kestrel.client.state.AddedIdLog;
+import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -29,6 +34,9 @@ public final class AddedIdLinker {
   private final Executor workerExecutor;
   private final Map<TransferKey, AddedIdLog.Link> linksByKey;
 
+  /** The added keys of each void payment, by its first ID. */
+  private final Map<TransferKey, List<TransferKey>> addedKeysByVoidKey = new HashMap<>();
+
   public AddedIdLinker(@Nullable AddedIdLog log, Executor workerExecutor) {
     this.log = log;
     this.workerExecutor = workerExecutor;
@@ -37,28 +45,36 @@ public final class AddedIdLinker {
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+    linksByKey.forEach(
+        (key, link) -> {
+          if (link.firstPosition() == Entry.NO_POSITION) {
+            addedKeysByVoidKey
+                .computeIfAbsent(TransferKey.create(key.bankId(), link.firstId()), ignored -> new ArrayList<>())
+                .add(key);
+          }
+        });
   }
 
-  /** Returns the first ID of the kept payment to which a resend added {@code id}, or null. */
+  /** Returns the first ID of the payment to which a resend added {@code id}, or null. */
   public @Nullable UUID findFirstId(int bankId, UUID id) {
     AddedIdLog.Link link = linksByKey.get(TransferKey.create(bankId, id));
     return link == null ? null : link.firstId();
   }
 
   /**
-   * Returns a cancellation for each ID that was added to a kept payment. Its alternate ID is that
-   * payment's, so it becomes a duplicate entry.
+   * Returns a cancellation for each added ID. Its alternate ID is the payment's, so it becomes a
+   * duplicate entry if that is recorded.
    */
   public List<Transfer> listLinkCancellations(int bankId) {
-    return linksByKey.entrySet().stream()
-        .filter(pair -> pair.getKey().bankId() == bankId)
-        .map(
-            pair ->
-                Transfer.createCancellation(
-                        new UUID(pair.getKey().idHigh(), pair.getKey().idLow()),
-                        pair.getValue().firstId())
-                    .withDerivedId(!pair.getValue().isUetr()))
+    return linksByKey.keySet().stream()
+        .filter(key -> key.bankId() == bankId)
+        .map(key -> createCancellation(key, requireNonNull(linksByKey.get(key)).firstId()))
         .toList();
+  }
+
+  private Transfer createCancellation(TransferKey addedKey, UUID paymentId) {
+    return Transfer.createCancellation(new UUID(addedKey.idHigh(), addedKey.idLow()), paymentId)
+        .withDerivedId(!requireNonNull(linksByKey.get(addedKey)).isUetr());
   }
 
   /** Passes {@code submit} each lost link of the transfer, and then the transfer itself. */
@@ -77,9 +93,36 @@ public final class AddedIdLinker {
     CompletableFuture<Outcome> result =
         submitAfterLinks(
             listLinks(bankId, transfer, ids), submit, () -> submit.apply(transfer, keyPolicy));
+    if (!addedKeysByVoidKey.isEmpty()) {
+      result = result.thenCompose(outcome -> restoreAddedKeys(bankId, ids, outcome, submit));
+    }
     return ids.size() == 1
         ? result
         : result.thenCompose(outcome -> recordLinks(log, bankId, transfer, outcome));
+  }
+
+  /**
+   * Once a void payment is recorded again, so are its added IDs, for the bank's other machines. The
+   * payment is saved whether or not they are.
+   */
+  private CompletableFuture<Outcome> restoreAddedKeys(
+      int bankId,
+      List<UUID> ids,
+      Outcome outcome,
+      BiFunction<Transfer, KeyPolicy, CompletableFuture<Outcome>> submit) {
+    if (!(outcome instanceof Outcome.Saved)) {
+      return CompletableFuture.completedFuture(outcome);
+    }
+    List<Transfer> links =
+        ids.stream()
+            .map(id -> requireNonNullElse(findFirstId(bankId, id), id))
+            .distinct()
+            .flatMap(id -> addedKeysByVoidKey.getOrDefault(TransferKey.create(bankId, id), List.of()).stream())
+            .filter(key -> !ids.contains(new UUID(key.idHigh(), key.idLow())))
+            .map(key -> createCancellation(key, ids.get(ids.size() - 1)))
+            .toList();
+    return submitAfterLinks(links, submit, () -> CompletableFuture.completedFuture(outcome))
+        .thenApply(ignored -> outcome);
   }
 
   private static CompletableFuture<Outcome> submitAfterLinks(
@@ -102,12 +145,15 @@ public final class AddedIdLinker {
                                 + outcome)));
   }
 
-  /** Returns a resend for each added ID. Its alternate ID is recorded, so it moves no money. */
+  /**
+   * Returns a resend for each added ID, unless the transfer has a key of the first entry. Its
+   * alternate ID is the payment's, so it moves money only if that is void and not yet repeated.
+   */
   private List<Transfer> listLinks(int bankId, Transfer transfer, List<UUID> ids) {
     List<Transfer> links = new ArrayList<>(0);
     for (UUID id : ids) {
       AddedIdLog.Link link = linksByKey.get(TransferKey.create(bankId, id));
-      if (link != null && !ids.contains(link.firstId()) && transfer.getKind().allowsAlternateId()) {
+      if (link != null && !ids.contains(link.firstId()) && !ids.contains(link.firstAlternateId()) && transfer.getKind().allowsAlternateId()) {
         links.add(
             transfer
                 .withAlternateId(null)
@@ -133,7 +179,7 @@ public final class AddedIdLinker {
     for (UUID id : addedIds) {
       boolean isUetr = transfer.hasUetr() && id.equals(transfer.id());
       target.addLink(
-          bankId, id, new AddedIdLog.Link(first.id(), isUetr, saved.receipt().getPosition()));
+          bankId, id, new AddedIdLog.Link(first.id(), requireNonNullElse(first.alternateId(), first.id()), isUetr, saved.receipt().getPosition()));
     }
     // The payment is saved whether or not this client can log the link.
     return CompletableFuture.completedFuture(target)
