@@ -100,7 +100,10 @@ for (const ids of [
 
     assert.equal(await submitPayment(ids[0]!), "saved 0");
 
-    assert.deepEqual([...region.ledger.keys()].sort(), [...ids].sort());
+    assert.deepEqual(
+      [...region.ledger.keys()].sort(),
+      ids.map((id) => id.replaceAll("-", "")).sort(),
+    );
     assert.equal(await submitPayment(ids[1]!), "saved 0");
     assert.equal(region.paymentCount, 2);
   });
