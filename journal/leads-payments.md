@@ -15,9 +15,13 @@
 | A `--batch` of 0.3.0 ends with "invalid reply" after the migration. | That program cannot decode the migration's entry in its feed. It sends nothing. |
 | A total of `1.25050E+03` is a wrong sum. | Fixed earlier. |
 | A file on a stale ledger says that the bank is not migrated. | It now names the staleness. |
-| A commit's camt entry lacks `ALTERNATE_ID`, and shows a false UETR for 1 in 64 reservations with only a `TxId`. | Open. A commit's entry has only its reservation's ID, so each would need a further read. `Iso20022Test.notificationOfACommitShowsBothKeysOfItsReservation` is expected to fail. |
+| A commit's camt entry lacks `ALTERNATE_ID`. | [Fixed](bugs/commit-lacks-reservation-keys.md). |
 | A JSON batch is one call, so one sent key delays the refusal of the others. | Open. It delays an answer, and changes none. |
-| A group file of 0.4.0 with one bank's signatures under two keys; three returns that ended with an exception. | Not examined. |
+| A group file of 0.4.0 with one bank's signatures under two keys is an error when it is repeated. | [Fixed](bugs/merged-group-drops-signature.md). |
+| The TypeScript client ignores a cancellation's content digest. | Fixed earlier: `content.ts` compares it, with shared vectors. That client cancels only by keys, so it has no content to write. |
+| A gateway of 0.4.0 reports a conflict for a return that was recorded with its message's reason. | True by reading, for a bank that sends one message through both releases. That program submits an empty reference, and compares it. No money moves, and this release answers `ACSC`. Only dropping the reason would avoid it. |
+| Each repetition of a large pacs.004 redoes the earlier pages. | Open. A recorded return is not sent again, but its original is read again, since its ID depends on that. It delays an answer, and changes none. |
+| Three returns ended with an exception. | Not examined. |
 
 ## Options that can pay again
 

@@ -21,7 +21,7 @@ A further such test showed that any change of the directory let a wrong position
 **Third fix.** A pacs.002 that only 0.4.0 executed, resent by `TxId` alone with a new `MsgId` after the move, still ended a reservation that the new bank made after the directory's last change. It equals a first answer to that reservation, so both are now `PDNG` until they name the position or the UETR.
 The hold needs another bank's reservation with that `TxId` from before the directory's last change, and without a binding. That reservation was answered, or else a message of 0.4.0 made it, since a late or failed answer cannot be found. A pacs.002 of this release always has a binding, so banks whose `TxId`s are counters are held only for numbers that were answered in another way.
 
-**What remains.** A late or failed answer of 0.4.0 to a reservation that this release or a JSON call made leaves nothing that a resend with a new `MsgId` can find.
+**What remains.** A late or failed answer of 0.4.0 to a reservation that this release or a JSON call made leaves nothing that a resend with a new `MsgId` can find. Holding for every unanswered reservation would not be confined to 0.4.0. `Iso20022Test.failedUnboundAnswerCommitsNoReservationOfTheBicsNewBank` is expected to fail.
 
 **Cost.** One more entry and one more round of ordering for each transaction of a pacs.004 or pacs.002. One by `TxId` alone, a refused one and a failed match take at least one more read, and are `PDNG` until f + 1 voters of the home have this release.
 

@@ -17,4 +17,12 @@ A marker without a receipt first made its payment unknown, as an independent, mo
 
 **The SDK and pacs.028** did not link a `TxId` to what 0.4.0 paid under its digits, as an independent, model-run test of the clients showed. A pacs.028 now does. The SDK cannot, since it gets only the hash, so `kestrel bank migrate` links every such payment of the feed, in lower and in upper case.
 
+**What remains.** Under `--uetr-only`, such a `TxId` that 0.4.0 or an SDK paid is paid again as a `transfer_id`. The entry has only the UETR, so the ledger equals one in which the digits are a new UUID. `UetrOnlyResendTest.doesNotPayAHexadecimalTxIdOfTheSdkAgain` is expected to fail. Three holds were considered, and none was built:
+
+| hold an unrecorded UUID without hyphens | why not |
+| --- | --- |
+| always | That was the first version. It stops every payment of a program that omits hyphens. |
+| unless it has a UUID's version and variant | It stops programs whose IDs are hashes, and misses a `TxId` that is a UUID. |
+| if a payment without a marker has its accounts and amount | The ledger has no index by content, so each machine would need one of the bank's whole history. A JSON call's entry equals any other payment, so it would hold such a program's recurring amounts. Only the entries of 0.4.0's messages can be told apart. |
+
 **Test.** `UetrOnlyResendTest.doesNotPayAHexadecimalTxIdAgainAsTransferId`, `Iso20022Test.findsAHexadecimalTxIdThatTheFourthReleasePaidAsAnId`, `HistoryLinkerTest`, and `PaymentIdentityTest.paysAHexadecimalTxIdOnceInEitherOrder`, `findsAnAlternateIdWithoutItsHyphens` and `answersNothingByTxIdForABankThatKeysOnUetrs`, in the gateway's tests.

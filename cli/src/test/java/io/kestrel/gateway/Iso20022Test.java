@@ -502,9 +502,6 @@ class Iso20022Test {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A commit's entry has only the ID of its reservation.",
-      withExceptions = AssertionError.class)
   void notificationOfACommitShowsBothKeysOfItsReservation() throws IOException {
     UUID id = UUID.randomUUID();
     String message =
@@ -515,7 +512,9 @@ class Iso20022Test {
             .getFirst();
 
     assertThat(payee.sendGet("/v1/camt054?wait_seconds=30&from=" + position).text())
-        .contains("ALTERNATE_ID");
+        .contains("ALTERNATE_ID", "<UETR>" + id);
+    assertThat(network.runAsBank(2, "feed", "--camt054", "--from=" + position).output())
+        .contains("ALTERNATE_ID", "<UETR>" + id);
   }
 
   /** The commit has no binding and another ID, like that of release 0.4.0 for another MsgId. */
@@ -576,6 +575,35 @@ class Iso20022Test {
         answer.replace("</TxSts>", "</TxSts><ClrSysRef>" + laterPosition + "</ClrSysRef>"),
         0,
         "ACSC");
+  }
+
+  /** The commit fails, and has no binding, like that of release 0.4.0 for another MsgId. */
+  @Test
+  @ExpectedToFail(
+      value = "No key leads from a reservation to a failed commit of it.",
+      withExceptions = AssertionError.class)
+  void failedUnboundAnswerCommitsNoReservationOfTheBicsNewBank() throws IOException {
+    network.executeCommand(List.of(createEntry(4, "EEEEDEF0", 400L)));
+    String payment =
+        addTransactionId(createMessage("pacs008", UUID.randomUUID()), "FAILED")
+            .replaceAll("<UETR>.*", "")
+            .replace("AAAA", "EEEE");
+    String position =
+        listValues(assertFile(4, payment, 0, "ACSP", "--reserve-for=1h"), "ClrSysRef").getFirst();
+    network.runAsBank(2, "reservation", "commit", position, "--amount=11.00");
+    network.executeCommand(
+        List.of(
+            createEntry(4, "EEEEDEF1", 400L),
+            createEntry(1, "AAAADEF0 USABA:011104238 EEEEDEF0", 100L, 101L)));
+    assertFile(1, payment, 0, "ACSP", "--reserve-for=1h");
+
+    assertFile(
+        2,
+        createMessage("pacs002", UUID.randomUUID())
+            .replaceAll("<OrgnlTxId>.*", "<OrgnlTxId>FAILED</OrgnlTxId>")
+            .replace("AAAA", "EEEE"),
+        1,
+        "PDNG RC01");
   }
 
   @Test

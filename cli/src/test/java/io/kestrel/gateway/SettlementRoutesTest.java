@@ -5,11 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.BankNetwork;
 import io.kestrel.cli.CommandResult;
+import io.kestrel.client.GroupProposal;
+import io.kestrel.client.Signer;
+import io.kestrel.command.profile.ClientProfile;
+import io.kestrel.protocol.crypto.Ed25519;
+import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.gateway.GatewayProcess.Reply;
 import io.kestrel.support.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -172,6 +178,30 @@ class SettlementRoutesTest extends GatewayTestBase {
     Reply leg = gateway.sendGet("/v1/entries/" + (position + 1));
     assertReply(leg, 200, "/transfer/result", "ok");
     assertThat(leg.getJson().at("/transfer/transfer_id").isNull()).isTrue();
+  }
+
+  @Test
+  void repeatsARecordedGroupWhoseCopiesHaveOneBanksSignaturesUnderTwoKeys() throws IOException {
+    Path file = directory.resolve("g3.group");
+    network.runAsBank(1, "group", "create", file, "--leg=200,100,5,EUR", "--expires-in=1h");
+    assertThat(network.runAsBank(2, "group", "sign", file).exitCode()).isZero();
+    GroupProposal signed = GroupProposal.fromBytes(Files.readAllBytes(file));
+    Signer otherKey = ClientProfile.read(network.getProfileFile(1)).readSigner();
+    SigningContext signing = new SigningContext(Ed25519.INSTANCE, signed.networkId());
+    Path copies =
+        Files.write(
+            directory.resolve("copies.group"), signed.addSignature(signing, 2, otherKey).toBytes());
+    Files.write(copies, signed.toBytes(), StandardOpenOption.APPEND);
+    assertReply(gateway.sendFile("/v1/groups/submit", copies), 400, "/code", "malformed");
+    assertThat(network.runAsBank(1, "group", "submit", copies).exitCode()).isEqualTo(2);
+    assertReply(gateway.sendFile("/v1/groups/status", copies), 200, "/state", "pending");
+
+    assertThat(network.runAsBank(1, "group", "submit", file).exitCode()).isZero();
+
+    assertReply(
+        gateway.sendFile("/v1/groups/submit", copies), 200, "/transfer/result", "group_settled");
+    assertThat(network.runAsBank(1, "group", "submit", copies).exitCode()).isZero();
+    assertThat(network.runAsBank(2, "group", "get", copies).output()).contains("is settled");
   }
 
   /** Returns the position of the command's entry. */

@@ -6,7 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.training.EmbeddedNetwork;
+import io.kestrel.client.ClientSettings;
+import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentKeys;
+import io.kestrel.client.RegionConnection;
+import io.kestrel.command.profile.ClientProfile;
+import io.kestrel.protocol.transfer.KeyPolicy;
+import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.gateway.GatewayProcess.Reply;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +24,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A bank pays under the keys of earlier releases, migrates with {@code --uetr-only}, and resends.
@@ -129,6 +136,29 @@ class UetrOnlyResendTest {
       String reuse = "{'transfer_id':'" + UUID.randomUUID() + "','tx_id':'" + transactionId + "'";
       assertPost(gateway, "/v1/transfers", reuse + content, 200, "saved");
     }
+  }
+
+  /** The SDK records no marker, like release 0.4.0. */
+  @Test
+  @ExpectedToFail(
+      value = "The first payment's entry has no trace of its TxId.",
+      withExceptions = AssertionError.class)
+  void doesNotPayAHexadecimalTxIdOfTheSdkAgain() throws IOException {
+    String digits = "4e".repeat(16);
+    ClientProfile profile = ClientProfile.read(profileFile);
+    try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT)) {
+      connection
+          .openBank(1, 0, profile.readSigner())
+          .withKeyPolicy(KeyPolicy.UETR_ONLY)
+          .withConfirmedNew()
+          .submit(
+              new Transfer(UUID.randomUUID(), 1, 2, 100, "EUR", new byte[0])
+                  .withAlternateId(PaymentKeys.deriveFromTransactionId(digits)))
+          .thenApply(Outcome.Saved.class::cast)
+          .join();
+    }
+
+    assertCommand(SUBMIT + " --id " + digits, 2, "pass the payment's UETR");
   }
 
   @Test

@@ -113,8 +113,8 @@ public record GroupProposal(Hash networkId, int submitterBankId, UUID id, Group 
   /**
    * Returns this proposal with the signatures of {@code copy} too.
    *
-   * @throws IllegalArgumentException if {@code copy} has other terms, or a bank's signature under
-   *     another key
+   * @throws IllegalArgumentException if {@code copy} has other terms
+   * @throws ConflictingSignaturesException if it has a bank's signature under another key
    */
   public GroupProposal mergeSignatures(GroupProposal copy) {
     if (!copy.networkId.equals(networkId) || !copy.computeTermsHash().equals(computeTermsHash())) {
@@ -130,14 +130,11 @@ public record GroupProposal(Hash networkId, int submitterBankId, UUID id, Group 
     return new GroupProposal(networkId, submitterBankId, id, merged);
   }
 
-  /**
-   * Only the ledger knows which of two keys is active, and a wrong choice fails the group for good.
-   */
-  private static void requireSameSignature(Group.CoSignature known, Group.CoSignature other) {
+  private void requireSameSignature(Group.CoSignature known, Group.CoSignature other) {
     if (known.bankId() == other.bankId() && !known.key().equals(other.key())) {
-      throw new IllegalArgumentException(
+      throw new ConflictingSignaturesException(
           "the copies have signatures of bankId=%d under two keys, %s and %s; have that bank sign each copy again with its current key"
-              .formatted(known.bankId(), known.key(), other.key()));
+              .formatted(known.bankId(), known.key(), other.key()), this);
     }
   }
 

@@ -219,7 +219,7 @@ final class ReadRoutes {
       StringWriter text = new StringWriter();
       AccountReportWriter writer =
           AccountReportWriter.startStatement(text, page, pageNumber, !page.hasLaterEntries());
-      writer.writeStatementEntries(page);
+      writer.writeStatementEntries(page, this::readReservation);
       writer.endReport();
       if (page.hasLaterEntries()) {
         setNextLink(
@@ -241,6 +241,8 @@ final class ReadRoutes {
     return readFeedPage(
         call,
         (entries, nextPosition) -> {
+          List<BookedEntry> credits =
+              BookedEntry.readReservations(entries.stream().flatMap(entry -> Stream.ofNullable(entry.credit())).toList(), this::readReservation);
           setNextLink(
               call,
               "from="
@@ -251,8 +253,6 @@ final class ReadRoutes {
                   + getPageCount(call)
                   + "&wait_seconds="
                   + getWaitSeconds(call));
-          List<BookedEntry> credits =
-              entries.stream().flatMap(entry -> Stream.ofNullable(entry.credit())).toList();
           if (credits.isEmpty()) {
             return Response.createXml(HTTP_NO_CONTENT, "");
           }
@@ -265,6 +265,10 @@ final class ReadRoutes {
           }
           return Response.createXml(HTTP_OK, text.toString());
         });
+  }
+
+  private TransferReceipt readReservation(long position) {
+    return awaitAnswer(bank.getReservation(position, bank.getRecoveryCount()));
   }
 
   private static void setNextLink(HttpCall call, String query) {

@@ -4,6 +4,7 @@ import static io.kestrel.gateway.HttpError.awaitAnswer;
 import static java.net.HttpURLConnection.HTTP_OK;
 
 import io.kestrel.client.BankClient;
+import io.kestrel.client.ConflictingSignaturesException;
 import io.kestrel.client.GroupProposal;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
@@ -29,6 +30,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -65,8 +67,8 @@ record SettlementRoutes(
         reads.createRoute("/v1/entries/{position}/returns", this::readReturns),
         createGroupRoute("/v1/groups/create", this::parseGroup, this::createFileResponse),
         createGroupRoute("/v1/groups/sign", GroupProposal::fromBytes, this::signGroup),
-        createGroupRoute("/v1/groups/submit", GroupProposal::fromBytes, this::submitGroup),
-        createGroupRoute("/v1/groups/status", GroupProposal::fromBytes, this::readGroup));
+        createGroupRoute("/v1/groups/submit", body -> parseCopies(body, conflict -> awaitAnswer(conflict.isRecorded(bank))), this::submitGroup),
+        createGroupRoute("/v1/groups/status", body -> parseCopies(body, _ -> true), this::readGroup));
   }
 
   private Route createPostRoute(String template, Route.Handler handler, String... queryNames) {
@@ -190,6 +192,18 @@ record SettlementRoutes(
 
   private Response createFileResponse(GroupProposal proposal) {
     return responseWriter.admitReadResponse(ReadRoutes.createFileResponse(proposal.toBytes()));
+  }
+
+  /** Returns one copy despite signatures under two keys if {@code isHarmless} holds for those. */
+  private static GroupProposal parseCopies(byte[] body, Predicate<ConflictingSignaturesException> isHarmless) {
+    try {
+      return GroupProposal.fromBytes(body);
+    } catch (ConflictingSignaturesException conflict) {
+      if (!isHarmless.test(conflict)) {
+        throw conflict;
+      }
+      return conflict.getProposal();
+    }
   }
 
   private GroupProposal parseGroup(byte[] body) {

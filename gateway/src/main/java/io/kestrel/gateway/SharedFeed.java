@@ -11,6 +11,8 @@ import io.kestrel.client.Verified;
 import io.kestrel.command.Staleness;
 import io.kestrel.command.view.TransferView;
 import io.kestrel.paymentfiles.iso20022.BookedEntry;
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
@@ -36,8 +38,8 @@ final class SharedFeed {
   /** The interval between two checks that the key is not revoked, and the timeout of each. */
   private static final Duration ACCESS_CHECK_INTERVAL = Duration.ofSeconds(1);
 
-  /** {@code credit} is null unless the entry paid this bank. */
-  record FeedEntry(TransferView view, @Nullable BookedEntry credit) {}
+  /** {@code credit} is null unless the entry paid this bank, and {@code reservation} unless it is one. */
+  record FeedEntry(TransferView view, @Nullable BookedEntry credit, @Nullable Transfer reservation) {}
 
   private final BankClient bank;
   private final Lock lock = new ReentrantLock(true);
@@ -142,10 +144,17 @@ final class SharedFeed {
     return page.value();
   }
 
+  /** Saves a read for each commit whose reservation is still retained. */
+  private @Nullable Transfer findReservation(long position) {
+    FeedEntry entry = retainedEntries.get(position);
+    return entry == null ? null : entry.reservation();
+  }
+
   private void retainEntry(TransferReceipt entry) {
+    BookedEntry credit = BookedEntry.findCredit(entry, bank.getBankId());
     retainedEntries.put(
         entry.getPosition(),
-        new FeedEntry(TransferView.create(entry), BookedEntry.findCredit(entry, bank.getBankId())));
+        new FeedEntry(TransferView.create(entry), credit == null ? null : credit.withReservation(this::findReservation), entry.getResult() == ResultCode.RESERVED ? entry.getTransfer() : null));
     endPosition = entry.getPosition() + 1;
     if (retainedEntries.size() > MAX_RETAINED_COUNT) {
       firstPosition = retainedEntries.pollFirstEntry().getKey() + 1;

@@ -122,7 +122,7 @@ final class AccountStatementCommand implements Callable<Integer> {
             () -> DayStatementView.create(answer),
             () -> formatDayPage(page, table) + Staleness.formatWarning(answer));
       } else {
-        report.writeStatementEntries(page);
+        report.writeStatementEntries(page, connection::readReservation);
         if (nextRead == null) {
           report.endReport();
         }

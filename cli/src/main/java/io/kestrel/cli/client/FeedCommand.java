@@ -69,7 +69,7 @@ public final class FeedCommand implements Callable<Integer> {
         List<TransferReceipt> entries;
         do {
           entries = follows ? waitForEntries(connection, feed) : readPage(connection, feed).value();
-          printEntries(entries, selectedBankId, connection.getReader().getRecoveryCount());
+          printEntries(entries, selectedBankId, connection);
           output.requireNoWriteError();
         } while (follows
             || (!entries.isEmpty() && entries.getLast().getPosition() + 1 < head.value().size()));
@@ -79,7 +79,7 @@ public final class FeedCommand implements Callable<Integer> {
     }
   }
 
-  private void printEntries(List<TransferReceipt> entries, int selectedBankId, int recoveryCount)
+  private void printEntries(List<TransferReceipt> entries, int selectedBankId, ProfileConnection connection)
       throws IOException {
     if (!printsCamt054) {
       entries.stream()
@@ -94,7 +94,7 @@ public final class FeedCommand implements Callable<Integer> {
             .toList();
     if (!credits.isEmpty()) {
       AccountReportWriter.writeNotification(
-          writer, credits, entries.getLast().getPosition() + 1, recoveryCount);
+          writer, BookedEntry.readReservations(credits, connection::readReservation), entries.getLast().getPosition() + 1, connection.getReader().getRecoveryCount());
     }
   }
 

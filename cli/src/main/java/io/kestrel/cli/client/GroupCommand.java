@@ -206,7 +206,7 @@ public final class GroupCommand {
 
     @Override
     Submission startSubmission(ProfileConnection connection) throws IOException {
-      GroupProposal proposal = GroupFiles.readProposal(files);
+      GroupProposal proposal = GroupFiles.readProposal(files, conflict -> connection.await(conflict.isRecorded(connection.getReader())));
       return new Submission(proposal.id(), connection.getBank().submitGroup(proposal));
     }
   }
@@ -226,7 +226,7 @@ public final class GroupCommand {
     @Override
     public Integer call() throws IOException {
       receiptFile.checkWritable();
-      GroupProposal proposal = GroupFiles.readProposal(List.of(file));
+      GroupProposal proposal = GroupFiles.readProposal(List.of(file), _ -> true);
       try (ProfileConnection connection = connectionOptions.openConnection()) {
         Verified<GroupStatus> answer =
             connection.await(connection.getReader().getGroupStatus(proposal));

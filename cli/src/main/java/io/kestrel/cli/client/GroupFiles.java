@@ -2,6 +2,7 @@ package io.kestrel.cli.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.client.ConflictingSignaturesException;
 import io.kestrel.client.GroupProposal;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.SigningContext;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /** Reads and writes the files in which banks pass a {@link GroupProposal} to each other. */
 final class GroupFiles {
@@ -26,6 +28,12 @@ final class GroupFiles {
 
   /** Reads copies of one group, and merges their signatures. */
   static GroupProposal readProposal(List<Path> files) throws IOException {
+    return readProposal(files, _ -> false);
+  }
+
+  /** Returns one copy despite signatures under two keys if {@code isHarmless} holds for those. */
+  static GroupProposal readProposal(
+      List<Path> files, Predicate<ConflictingSignaturesException> isHarmless) throws IOException {
     GroupProposal merged = null;
     for (Path file : files) {
       try {
@@ -33,6 +41,9 @@ final class GroupFiles {
         copy.verifySignatures(new SigningContext(Ed25519.INSTANCE, copy.networkId()));
         merged = merged == null ? copy : merged.mergeSignatures(copy);
       } catch (IllegalArgumentException exception) {
+        if (exception instanceof ConflictingSignaturesException conflict && isHarmless.test(conflict)) {
+          return conflict.getProposal();
+        }
         throw new InputException(file + ": " + exception.getMessage(), exception);
       }
     }

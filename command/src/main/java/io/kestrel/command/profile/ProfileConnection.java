@@ -6,6 +6,7 @@ import io.kestrel.client.ClientSettings;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.PrincipalClient;
 import io.kestrel.client.RegionConnection;
+import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Signer;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.TimeoutOption;
@@ -119,6 +120,11 @@ public final class ProfileConnection implements AutoCloseable {
       }
       throw failure;
     }
+  }
+
+  /** Reads the reservation at {@code position} of this network, or fails the command. */
+  public TransferReceipt readReservation(long position) {
+    return await(reader.getReservation(position, reader.getRecoveryCount()));
   }
 
   /** Returns the result of a call, or fails the command with its error. */

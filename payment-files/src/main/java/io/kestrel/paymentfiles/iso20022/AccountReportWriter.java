@@ -1,5 +1,7 @@
 package io.kestrel.paymentfiles.iso20022;
 
+import static java.util.Objects.requireNonNull;
+
 import com.prowidesoftware.swift.model.mx.dic.AccountIdentification4Choice;
 import com.prowidesoftware.swift.model.mx.dic.ActiveOrHistoricCurrencyAndAmount;
 import com.prowidesoftware.swift.model.mx.dic.BalanceType10Choice;
@@ -32,7 +34,6 @@ import io.kestrel.client.TransferReceipt;
 import io.kestrel.command.Amounts;
 import io.kestrel.command.view.TransferView;
 import io.kestrel.protocol.transfer.Action;
-import io.kestrel.protocol.transfer.ReservationRef;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKind;
 import io.kestrel.support.InputException;
@@ -48,6 +49,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.LongFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -120,16 +122,17 @@ public final class AccountReportWriter {
   }
 
   /** Writes the entries of {@code page} that changed the balance. */
-  public void writeStatementEntries(DayStatement page) throws IOException {
-    for (TransferReceipt receipt : page.entries()) {
-      long change = receipt.getBalanceChange(page.accountId());
-      if (change != 0) {
-        document.writeElement(
-            "Ntry",
-            ReportEntry10.class,
-            createEntry(BookedEntry.create(receipt), change)
-                .setValDt(new DateAndDateTime2Choice().setDt(page.day().date())));
-      }
+  public void writeStatementEntries(DayStatement page, LongFunction<TransferReceipt> reservationReader) throws IOException {
+    List<TransferReceipt> receipts =
+        page.entries().stream().filter(receipt -> receipt.getBalanceChange(page.accountId()) != 0).toList();
+    List<BookedEntry> entries =
+        BookedEntry.readReservations(receipts.stream().map(BookedEntry::create).toList(), reservationReader);
+    for (int index = 0; index < entries.size(); index++) {
+      document.writeElement(
+          "Ntry",
+          ReportEntry10.class,
+          createEntry(entries.get(index), receipts.get(index).getBalanceChange(page.accountId()))
+              .setValDt(new DateAndDateTime2Choice().setDt(page.day().date())));
     }
   }
 
@@ -139,7 +142,7 @@ public final class AccountReportWriter {
 
   /**
    * Writes a whole camt.054 of at least one credit, with the feed position and the recovery count
-   * from which the next one starts.
+   * from which the next one starts. Each commit needs its {@link BookedEntry#reservation}.
    */
   public static void writeNotification(
       Writer output, List<BookedEntry> credits, long nextPosition, int recoveryCount)
@@ -236,11 +239,11 @@ public final class AccountReportWriter {
         .addNtryDtls(new EntryDetails9().addTxDtls(details));
   }
 
-  /** A commit shows its reservation's ID, since that is the one in the payer's message. */
+  /** A commit shows its reservation's keys, since those are the ones in the payer's message. */
   private static TransactionReferences6 createReferences(BookedEntry entry) {
-    Transfer transfer = entry.transfer();
-    ReservationRef reservation = transfer.findReservation();
-    UUID id = reservation == null ? transfer.id() : reservation.id();
+    Transfer transfer =
+        entry.transfer().findReservation() == null ? entry.transfer() : requireNonNull(entry.reservation());
+    UUID id = transfer.id();
     TransactionReferences6 references =
         new TransactionReferences6().setClrSysRef(Long.toString(entry.position()));
     if (transfer.action() instanceof Action.Leg leg) {

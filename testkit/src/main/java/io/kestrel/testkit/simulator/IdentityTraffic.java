@@ -69,6 +69,11 @@ public final class IdentityTraffic {
   private final Map<UUID, Payment> paymentsByKey = new HashMap<>();
   private final Set<UUID> recordedKeys = new HashSet<>();
   private final Set<UUID> answeredKeys = new HashSet<>();
+
+  /** The key to which each ID that a correction can have belongs. */
+  private final Map<UUID, UUID> keysByCorrectionId = new HashMap<>();
+
+  private final Map<UUID, TransferEntry> duplicatesByAddedKey = new HashMap<>();
   private int checkedSize;
   private int openCallCount;
   private boolean isStopped;
@@ -209,6 +214,7 @@ public final class IdentityTraffic {
 
   private void checkCall(
       BankClient client, Payment payment, Transfer form, CompletableFuture<Outcome> call) {
+    // Only the ledger's order decides which of these are due, so checkCorrection checks that.
     // The SDK signs this if the UETR was first added with other content.
     UUID correctionId = UetrLinks.deriveCorrectionId(payment.transfer.id());
     simulation
@@ -227,6 +233,7 @@ public final class IdentityTraffic {
               createForm(form, derivedId, form.amount())
                   .withAlternateId(addedKey)
                   .withDerivedId(true));
+      keysByCorrectionId.put(derivedId, addedKey);
       paymentsByKey.put(derivedId, payment);
       answeredKeys.add(derivedId);
     }
@@ -370,7 +377,35 @@ public final class IdentityTraffic {
           payment.firstPosition,
           position);
       payment.firstPosition = position;
+    } else if (keysByCorrectionId.containsKey(entry.transfer().id())) {
+      checkCorrection(position, payment, entry.transfer());
+    } else {
+      int keyIndex = entry.result() == ResultCode.DUPLICATE_ID ? 1 : 0;
+      duplicatesByAddedKey.put(listKeys(entry.transfer()).get(keyIndex), entry);
     }
+  }
+
+  /** A correction is due if it has the payment's amount, and its key was added with another. */
+  private void checkCorrection(long position, Payment payment, Transfer correction) {
+    TransferEntry duplicate = duplicatesByAddedKey.get(keysByCorrectionId.get(correction.id()));
+    Transfer first = getFirstTransfer(payment);
+    SimulationFailure.check(
+        duplicate != null
+            && first.getKind() != TransferKind.CANCELLATION
+            && correction.amount() == first.amount()
+            && correction.hasDerivedId() != duplicate.addsUetr()
+            && getStatedAmount(payment, duplicate.transfer()) != first.amount(),
+        "P7",
+        "position=%d has the correction %s, which is not due after first=%s and duplicate=%s",
+        position,
+        correction,
+        first,
+        duplicate);
+  }
+
+  /** Every cancellation has the digest of the payment's unedited amount. */
+  private static long getStatedAmount(Payment payment, Transfer form) {
+    return form.getKind() == TransferKind.CANCELLATION ? payment.transfer.amount() : form.amount();
   }
 
   private Transfer getFirstTransfer(Payment payment) {
