@@ -288,14 +288,23 @@ public final class BankClient extends AccountReader {
             .distinct()
             .toList();
     return findEntries(keys)
-        .thenCompose(
+.thenApply(BankClient::requireCurrentEntries)
+.thenCompose(
             entries ->
                 CompletableFuture.allOf(
                     links.stream()
-                        .filter(link -> !entries.value().containsKey(link.id()))
-                        .filter(link -> entries.value().containsKey(link.alternateId()))
+                        .filter(link -> !entries.containsKey(link.id()))
+                        .filter(link -> entries.containsKey(link.alternateId()))
                         .map(link -> submit(link).thenAccept(BankClient::requireRecordedLink))
                         .toArray(CompletableFuture[]::new)));
+  }
+
+  /** A stale ledger may lack a payment whose added ID must be restored. */
+  private static <T> T requireCurrentEntries(Verified<T> entries) {
+    if (entries.freshness().isStale()) {
+      throw createFailure(ErrorCode.BEHIND, "no quorum has confirmed the ledger; restore the added IDs again");
+    }
+    return entries.value();
   }
 
   private static void requireRecordedLink(Outcome outcome) {
