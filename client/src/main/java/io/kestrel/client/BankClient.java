@@ -266,8 +266,8 @@ public final class BankClient extends AccountReader {
 
   /**
    * Records again each ID that a resend with this state file added to a payment, if a recovery has
-   * voided that entry and the payment is recorded. Until then, a client with another state file would pay
-   * under that ID. It moves no money. After a failure, call it again.
+   * voided that entry and the payment is recorded. Until then, a client with another state file
+   * would pay under that ID. It moves no money. After a failure, call it again.
    */
   public CompletableFuture<Void> restoreAddedIds() {
     List<Transfer> links = core.getAddedIdLinker().listLinkCancellations(getBankId());
@@ -288,8 +288,8 @@ public final class BankClient extends AccountReader {
             .distinct()
             .toList();
     return findEntries(keys)
-.thenApply(BankClient::requireCurrentEntries)
-.thenCompose(
+        .thenApply(BankClient::requireCurrentEntries)
+        .thenCompose(
             entries ->
                 CompletableFuture.allOf(
                     links.stream()
@@ -302,7 +302,8 @@ public final class BankClient extends AccountReader {
   /** A stale ledger may lack a payment whose added ID must be restored. */
   private static <T> T requireCurrentEntries(Verified<T> entries) {
     if (entries.freshness().isStale()) {
-      throw createFailure(ErrorCode.BEHIND, "no quorum has confirmed the ledger; restore the added IDs again");
+      throw createFailure(
+          ErrorCode.BEHIND, "no quorum has confirmed the ledger; restore the added IDs again");
     }
     return entries.value();
   }

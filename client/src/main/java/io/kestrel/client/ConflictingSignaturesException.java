@@ -22,6 +22,8 @@ public final class ConflictingSignaturesException extends IllegalArgumentExcepti
 
   /** Completes with whether the group has an entry, so that any copy only repeats its outcome. */
   public CompletableFuture<Boolean> isRecorded(AccountReader reader) {
-    return reader.getGroupStatus(proposal).thenApply(status -> status.value().receipt().isPresent());
+    return reader
+        .getGroupStatus(proposal)
+        .thenApply(status -> status.value().receipt().isPresent());
   }
 }

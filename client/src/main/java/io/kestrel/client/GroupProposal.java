@@ -134,7 +134,8 @@ public record GroupProposal(Hash networkId, int submitterBankId, UUID id, Group 
     if (known.bankId() == other.bankId() && !known.key().equals(other.key())) {
       throw new ConflictingSignaturesException(
           "the copies have signatures of bankId=%d under two keys, %s and %s; have that bank sign each copy again with its current key"
-              .formatted(known.bankId(), known.key(), other.key()), this);
+              .formatted(known.bankId(), known.key(), other.key()),
+          this);
     }
   }
 

@@ -242,7 +242,9 @@ final class ReadRoutes {
         call,
         (entries, nextPosition) -> {
           List<BookedEntry> credits =
-              BookedEntry.readReservations(entries.stream().flatMap(entry -> Stream.ofNullable(entry.credit())).toList(), this::readReservation);
+              BookedEntry.readReservations(
+                  entries.stream().flatMap(entry -> Stream.ofNullable(entry.credit())).toList(),
+                  this::readReservation);
           setNextLink(
               call,
               "from="

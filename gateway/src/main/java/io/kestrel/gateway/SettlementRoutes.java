@@ -67,8 +67,12 @@ record SettlementRoutes(
         reads.createRoute("/v1/entries/{position}/returns", this::readReturns),
         createGroupRoute("/v1/groups/create", this::parseGroup, this::createFileResponse),
         createGroupRoute("/v1/groups/sign", GroupProposal::fromBytes, this::signGroup),
-        createGroupRoute("/v1/groups/submit", body -> parseCopies(body, conflict -> awaitAnswer(conflict.isRecorded(bank))), this::submitGroup),
-        createGroupRoute("/v1/groups/status", body -> parseCopies(body, _ -> true), this::readGroup));
+        createGroupRoute(
+            "/v1/groups/submit",
+            body -> parseCopies(body, conflict -> awaitAnswer(conflict.isRecorded(bank))),
+            this::submitGroup),
+        createGroupRoute(
+            "/v1/groups/status", body -> parseCopies(body, _ -> true), this::readGroup));
   }
 
   private Route createPostRoute(String template, Route.Handler handler, String... queryNames) {
@@ -195,7 +199,8 @@ record SettlementRoutes(
   }
 
   /** Returns one copy despite signatures under two keys if {@code isHarmless} holds for those. */
-  private static GroupProposal parseCopies(byte[] body, Predicate<ConflictingSignaturesException> isHarmless) {
+  private static GroupProposal parseCopies(
+      byte[] body, Predicate<ConflictingSignaturesException> isHarmless) {
     try {
       return GroupProposal.fromBytes(body);
     } catch (ConflictingSignaturesException conflict) {

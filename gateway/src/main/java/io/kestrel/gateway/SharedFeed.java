@@ -38,8 +38,12 @@ final class SharedFeed {
   /** The interval between two checks that the key is not revoked, and the timeout of each. */
   private static final Duration ACCESS_CHECK_INTERVAL = Duration.ofSeconds(1);
 
-  /** {@code credit} is null unless the entry paid this bank, and {@code reservation} unless it is one. */
-  record FeedEntry(TransferView view, @Nullable BookedEntry credit, @Nullable Transfer reservation) {}
+  /**
+   * {@code credit} is null unless the entry paid this bank, and {@code reservation} unless it is
+   * one.
+   */
+  record FeedEntry(
+      TransferView view, @Nullable BookedEntry credit, @Nullable Transfer reservation) {}
 
   private final BankClient bank;
   private final Lock lock = new ReentrantLock(true);
@@ -154,7 +158,10 @@ final class SharedFeed {
     BookedEntry credit = BookedEntry.findCredit(entry, bank.getBankId());
     retainedEntries.put(
         entry.getPosition(),
-        new FeedEntry(TransferView.create(entry), credit == null ? null : credit.withReservation(this::findReservation), entry.getResult() == ResultCode.RESERVED ? entry.getTransfer() : null));
+        new FeedEntry(
+            TransferView.create(entry),
+            credit == null ? null : credit.withReservation(this::findReservation),
+            entry.getResult() == ResultCode.RESERVED ? entry.getTransfer() : null));
     endPosition = entry.getPosition() + 1;
     if (retainedEntries.size() > MAX_RETAINED_COUNT) {
       firstPosition = retainedEntries.pollFirstEntry().getKey() + 1;

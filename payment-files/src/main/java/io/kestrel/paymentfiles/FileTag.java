@@ -48,10 +48,14 @@ record FileTag(@Nullable Hash detailsHash, long rowsHash, long variantHash) {
     return TransactionHashes.hasOtherAgent(recorded, hashAgents(route));
   }
 
-  /** Returns whether {@code recorded} shows that its message named both banks as {@code route} does. */
+  /**
+   * Returns whether {@code recorded} shows that its message named both banks as {@code route} does.
+   */
   static boolean hasEqualAgents(Route route, Transfer recorded) {
     UUID fileHash = recorded.fileHash();
-    return fileHash != null && TransactionHashes.hasMarker(fileHash) && !hasOtherAgents(route, recorded);
+    return fileHash != null
+        && TransactionHashes.hasMarker(fileHash)
+        && !hasOtherAgents(route, recorded);
   }
 
   /** Returns null for a transfer that is not from a file. */

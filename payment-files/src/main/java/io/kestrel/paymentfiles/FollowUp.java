@@ -61,7 +61,8 @@ record FollowUp(
   }
 
   FollowUp withoutPosition() {
-    return new FollowUp(ids, Entry.NO_POSITION, route, originalAmount, returnedAmount, returnId, code);
+    return new FollowUp(
+        ids, Entry.NO_POSITION, route, originalAmount, returnedAmount, returnId, code);
   }
 
   /** Returns null unless this transaction states another amount than {@code original} has. */

@@ -363,7 +363,11 @@ final class FollowUpProcessor {
   private TransferReceipt bindOriginal(
       FollowUp followUp, String name, Function<TransferReceipt, UUID> deriveId) {
     return new OriginalResolver(
-            incoming, bindings, incoming.omitForeignReference(followUp), FollowUpBindings.deriveKey(followUp, name), deriveId)
+            incoming,
+            bindings,
+            incoming.omitForeignReference(followUp),
+            FollowUpBindings.deriveKey(followUp, name),
+            deriveId)
         .bindOriginal();
   }
 

@@ -85,7 +85,8 @@ record OriginalResolver(
       }
       incoming.router().requireBank(followUp.route().payee(), incoming.bank().getBankId());
       // A UETR is the same on every route, so only the entry shows whom the agent named.
-      if (!FileTag.hasEqualAgents(followUp.route(), incoming.readPayersEntry(payment).getTransfer())) {
+      if (!FileTag.hasEqualAgents(
+          followUp.route(), incoming.readPayersEntry(payment).getTransfer())) {
         throw new RefusalException(
             State.UNRESOLVED,
             "RC01",

@@ -79,7 +79,8 @@ public final class FeedCommand implements Callable<Integer> {
     }
   }
 
-  private void printEntries(List<TransferReceipt> entries, int selectedBankId, ProfileConnection connection)
+  private void printEntries(
+      List<TransferReceipt> entries, int selectedBankId, ProfileConnection connection)
       throws IOException {
     if (!printsCamt054) {
       entries.stream()
@@ -94,7 +95,10 @@ public final class FeedCommand implements Callable<Integer> {
             .toList();
     if (!credits.isEmpty()) {
       AccountReportWriter.writeNotification(
-          writer, BookedEntry.readReservations(credits, connection::readReservation), entries.getLast().getPosition() + 1, connection.getReader().getRecoveryCount());
+          writer,
+          BookedEntry.readReservations(credits, connection::readReservation),
+          entries.getLast().getPosition() + 1,
+          connection.getReader().getRecoveryCount());
     }
   }
 

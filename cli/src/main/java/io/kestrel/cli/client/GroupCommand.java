@@ -206,7 +206,9 @@ public final class GroupCommand {
 
     @Override
     Submission startSubmission(ProfileConnection connection) throws IOException {
-      GroupProposal proposal = GroupFiles.readProposal(files, conflict -> connection.await(conflict.isRecorded(connection.getReader())));
+      GroupProposal proposal =
+          GroupFiles.readProposal(
+              files, conflict -> connection.await(conflict.isRecorded(connection.getReader())));
       return new Submission(proposal.id(), connection.getBank().submitGroup(proposal));
     }
   }

@@ -41,7 +41,8 @@ final class GroupFiles {
         copy.verifySignatures(new SigningContext(Ed25519.INSTANCE, copy.networkId()));
         merged = merged == null ? copy : merged.mergeSignatures(copy);
       } catch (IllegalArgumentException exception) {
-        if (exception instanceof ConflictingSignaturesException conflict && isHarmless.test(conflict)) {
+        if (exception instanceof ConflictingSignaturesException conflict
+            && isHarmless.test(conflict)) {
           return conflict.getProposal();
         }
         throw new InputException(file + ": " + exception.getMessage(), exception);

@@ -24,8 +24,8 @@ import java.util.regex.Pattern;
 
 /**
  * The IDs that resends have added to earlier payments, in a file that several processes append to.
- * A recovery can void the resend's entry, with or without the payment's. Each line has a recovery count, a
- * bank ID, the added ID, and the fields of its {@link Link}. Thread-safe.
+ * A recovery can void the resend's entry, with or without the payment's. Each line has a recovery
+ * count, a bank ID, the added ID, and the fields of its {@link Link}. Thread-safe.
  */
 public final class AddedIdLog {
   /**
@@ -34,7 +34,8 @@ public final class AddedIdLog {
    * @param firstId the ID of its first entry
    * @param firstAlternateId the alternate ID of that entry, or else its ID
    * @param isUetr whether the added ID is its UETR, of which it can have only one
-   * @param firstPosition the position of its first entry, or {@link Entry#NO_POSITION} if a recovery has voided that
+   * @param firstPosition the position of its first entry, or {@link Entry#NO_POSITION} if a
+   *     recovery has voided that
    */
   public record Link(UUID firstId, UUID firstAlternateId, boolean isUetr, long firstPosition) {}
 
@@ -72,7 +73,8 @@ public final class AddedIdLog {
           // An interrupted append leaves a partial line, whose outcome was not reported.
           if (fields.matches() && Integer.parseInt(fields.group(1)) < recoveryCount) {
             long position = Long.parseLong(fields.group(7));
-            boolean isKept = position < genesis.getFirstVoidPosition(Integer.parseInt(fields.group(1)));
+            boolean isKept =
+                position < genesis.getFirstVoidPosition(Integer.parseInt(fields.group(1)));
             linksByKey.put(
                 TransferKey.create(
                     Integer.parseInt(fields.group(2)), UUID.fromString(fields.group(3))),

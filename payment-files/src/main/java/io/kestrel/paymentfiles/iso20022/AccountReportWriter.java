@@ -122,11 +122,15 @@ public final class AccountReportWriter {
   }
 
   /** Writes the entries of {@code page} that changed the balance. */
-  public void writeStatementEntries(DayStatement page, LongFunction<TransferReceipt> reservationReader) throws IOException {
+  public void writeStatementEntries(
+      DayStatement page, LongFunction<TransferReceipt> reservationReader) throws IOException {
     List<TransferReceipt> receipts =
-        page.entries().stream().filter(receipt -> receipt.getBalanceChange(page.accountId()) != 0).toList();
+        page.entries().stream()
+            .filter(receipt -> receipt.getBalanceChange(page.accountId()) != 0)
+            .toList();
     List<BookedEntry> entries =
-        BookedEntry.readReservations(receipts.stream().map(BookedEntry::create).toList(), reservationReader);
+        BookedEntry.readReservations(
+            receipts.stream().map(BookedEntry::create).toList(), reservationReader);
     for (int index = 0; index < entries.size(); index++) {
       document.writeElement(
           "Ntry",
@@ -242,7 +246,9 @@ public final class AccountReportWriter {
   /** A commit shows its reservation's keys, since those are the ones in the payer's message. */
   private static TransactionReferences6 createReferences(BookedEntry entry) {
     Transfer transfer =
-        entry.transfer().findReservation() == null ? entry.transfer() : requireNonNull(entry.reservation());
+        entry.transfer().findReservation() == null
+            ? entry.transfer()
+            : requireNonNull(entry.reservation());
     UUID id = transfer.id();
     TransactionReferences6 references =
         new TransactionReferences6().setClrSysRef(Long.toString(entry.position()));

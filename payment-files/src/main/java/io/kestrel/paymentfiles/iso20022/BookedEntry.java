@@ -12,9 +12,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a camt message shows of an entry that moved money. Unlike a receipt, it retains no proof.
  *
- * @param reservation that of a commit, whose keys are those of the payer's message; null until it is read
+ * @param reservation that of a commit, whose keys are those of the payer's message; null until it
+ *     is read
  */
-public record BookedEntry(long position, long timestampMillis, int payerBankId, Transfer transfer, @Nullable Transfer reservation) {
+public record BookedEntry(
+    long position,
+    long timestampMillis,
+    int payerBankId,
+    Transfer transfer,
+    @Nullable Transfer reservation) {
   private static final int MAX_CONCURRENT_READS = 32;
 
   public static BookedEntry create(TransferReceipt receipt) {
@@ -23,27 +29,38 @@ public record BookedEntry(long position, long timestampMillis, int payerBankId, 
         receipt.getPosition(),
         entry.origin().timestampMillis(),
         entry.getPayerBankId(),
-        entry.transfer(), null);
+        entry.transfer(),
+        null);
   }
 
-  /** Returns {@code entries} with the reservation of each commit, which it reads by its position. */
+  /**
+   * Returns {@code entries} with the reservation of each commit, which it reads by its position.
+   */
   public static List<BookedEntry> readReservations(
       List<BookedEntry> entries, LongFunction<TransferReceipt> reservationReader) {
     return entries.stream()
         .gather(
             Gatherers.mapConcurrent(
                 MAX_CONCURRENT_READS,
-                (BookedEntry entry) -> entry.withReservation(position -> reservationReader.apply(position).getTransfer())))
+                (BookedEntry entry) ->
+                    entry.withReservation(
+                        position -> reservationReader.apply(position).getTransfer())))
         .toList();
   }
 
-  /** Adds the reservation of a commit, unless {@code reservationFinder} gives null for its position. */
+  /**
+   * Adds the reservation of a commit, unless {@code reservationFinder} gives null for its position.
+   */
   public BookedEntry withReservation(LongFunction<@Nullable Transfer> reservationFinder) {
     ReservationRef reference = transfer.findReservation();
     return reference == null || reservation != null
         ? this
         : new BookedEntry(
-            position, timestampMillis, payerBankId, transfer, reservationFinder.apply(reference.position()));
+            position,
+            timestampMillis,
+            payerBankId,
+            transfer,
+            reservationFinder.apply(reference.position()));
   }
 
   /** Returns null unless {@code receipt} raised the balance of an account of {@code bankId}. */

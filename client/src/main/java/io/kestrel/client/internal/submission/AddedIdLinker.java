@@ -49,7 +49,8 @@ public final class AddedIdLinker {
         (key, link) -> {
           if (link.firstPosition() == Entry.NO_POSITION) {
             addedKeysByVoidKey
-                .computeIfAbsent(TransferKey.create(key.bankId(), link.firstId()), ignored -> new ArrayList<>())
+                .computeIfAbsent(
+                    TransferKey.create(key.bankId(), link.firstId()), ignored -> new ArrayList<>())
                 .add(key);
           }
         });
@@ -117,7 +118,11 @@ public final class AddedIdLinker {
         ids.stream()
             .map(id -> requireNonNullElse(findFirstId(bankId, id), id))
             .distinct()
-            .flatMap(id -> addedKeysByVoidKey.getOrDefault(TransferKey.create(bankId, id), List.of()).stream())
+            .flatMap(
+                id ->
+                    addedKeysByVoidKey
+                        .getOrDefault(TransferKey.create(bankId, id), List.of())
+                        .stream())
             .filter(key -> !ids.contains(new UUID(key.idHigh(), key.idLow())))
             .map(key -> createCancellation(key, ids.get(ids.size() - 1)))
             .toList();
@@ -153,7 +158,10 @@ public final class AddedIdLinker {
     List<Transfer> links = new ArrayList<>(0);
     for (UUID id : ids) {
       AddedIdLog.Link link = linksByKey.get(TransferKey.create(bankId, id));
-      if (link != null && !ids.contains(link.firstId()) && !ids.contains(link.firstAlternateId()) && transfer.getKind().allowsAlternateId()) {
+      if (link != null
+          && !ids.contains(link.firstId())
+          && !ids.contains(link.firstAlternateId())
+          && transfer.getKind().allowsAlternateId()) {
         links.add(
             transfer
                 .withAlternateId(null)
@@ -179,7 +187,13 @@ public final class AddedIdLinker {
     for (UUID id : addedIds) {
       boolean isUetr = transfer.hasUetr() && id.equals(transfer.id());
       target.addLink(
-          bankId, id, new AddedIdLog.Link(first.id(), requireNonNullElse(first.alternateId(), first.id()), isUetr, saved.receipt().getPosition()));
+          bankId,
+          id,
+          new AddedIdLog.Link(
+              first.id(),
+              requireNonNullElse(first.alternateId(), first.id()),
+              isUetr,
+              saved.receipt().getPosition()));
     }
     // The payment is saved whether or not this client can log the link.
     return CompletableFuture.completedFuture(target)
