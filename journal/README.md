@@ -84,6 +84,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [One outcome under all of a payment's keys](payment-identity.md)
 - [One check of a bank's earlier history](former-keys.md)
 - [Payment identity in the gateway, the command line and the TypeScript client](identity-in-interfaces.md)
+- [The model test of payments fails on 0.4.0](payment-model-test.md)
 - [Reservations, groups and returns outside execution](settlement-interfaces.md)
 - [Addresses that outlive the replicas](bootstrap-addresses.md)
 - [What the TypeScript client trusted](typescript-trust.md)

@@ -21,6 +21,8 @@
 | The TypeScript client ignores a cancellation's content digest. | Fixed earlier: `content.ts` compares it, with shared vectors. That client cancels only by keys, so it has no content to write. |
 | A gateway of 0.4.0 reports a conflict for a return that was recorded with its message's reason. | True by reading, for a bank that sends one message through both releases. That program submits an empty reference, and compares it. No money moves, and this release answers `ACSC`. Only dropping the reason would avoid it. |
 | Each repetition of a large pacs.004 redoes the earlier pages. | Open. A recorded return is not sent again, but its original is read again, since its ID depends on that. It delays an answer, and changes none. |
+| A batch's name is bound by a hash that counts typographic punctuation. | True, and needed to finish a batch of 0.4.0. A file whose apostrophes were replaced sends nothing. |
+| Removing that punctuation can equate two names in GBK or Shift-JIS, whose bytes are read as Windows-1252. | True by reading, as for the removal of letter case in 0.4.0. A reused ID with equal accounts and amount can then be `already_settled` instead of a conflict. Not reproduced. |
 | Three returns ended with an exception. | Not examined. |
 
 ## Options that can pay again

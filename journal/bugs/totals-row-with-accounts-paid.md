@@ -18,6 +18,7 @@ A subtotal of three or more rows counts however round it is. So does a last row 
 **Cost.** A payment that resembles a total needs `--control-total`, as the third row of 5, 5 and 10 does.
 
 **What remains.** Under an unknown label, in a row with the shape of the others, two totals are still paid. One is the third of three amounts in the ratio 1:2:3: a payroll of 100, 200 and 300 differs from it only in a name, and the reproducer of [a cancelled row](cancelled-batch-row-paid.md) pays exactly that file.
+Two equal amounts are payments for the same reason.
 The other is a sum that is wrong by more than those bounds, and so has no relation to the other rows. `CsvReaderTest.rejectsATotalThatContinuesAProgression` and `rejectsAWrongTotalUnderAnUnknownLabel` are expected to fail.
 
 **Test.** `CsvReaderTest.rejectsRowThatMayBeDroppedOrMisread` and `rejectsTotalsWithAccountsInABatch`, `rejectsAPossibleTotalWithAccountsUnderAnyLabel`, `rejectsAWrongTotalOfManyRows` and `rejectsARowWhoseEmptyAccountsMayRepeatThoseAbove`.

@@ -129,6 +129,7 @@ public final class BankClient extends AccountReader {
   /**
    * Returns a client for one run of many transfers, such as a file. Each has its own deadline, but
    * none is sent if a process of the state file has refused its ID to another caller since now.
+   * That does not apply to cancellations, which move no money.
    */
   public BankClient beginRun() {
     try (BankCall call = withTimeout(ClientSettings.MAX_TIMEOUT).beginCall(List.of())) {

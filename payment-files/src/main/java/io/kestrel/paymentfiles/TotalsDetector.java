@@ -1,7 +1,6 @@
 package io.kestrel.paymentfiles;
 
 import static io.kestrel.paymentfiles.TotalsRow.LABEL;
-import static java.util.Objects.requireNonNull;
 
 import io.kestrel.paymentfiles.CsvHeader.Column;
 import java.math.BigDecimal;
@@ -30,7 +29,11 @@ final class TotalsDetector {
     TOTAL
   }
 
-  record Payment(Instruction row, List<String> cells, BigDecimal amount) {}
+  record Payment(Instruction row, List<String> cells, BigDecimal amount) {
+    boolean mentionsLabel() {
+      return cells.stream().anyMatch(cell -> POSSIBLE_LABEL.matcher(cell).find());
+    }
+  }
 
   /** Also finds a label with other words, such as "Total EUR", which a payee's name can be too. */
   private static final Pattern POSSIBLE_LABEL =
@@ -71,21 +74,19 @@ final class TotalsDetector {
           divisor.gcd(amount.movePointRight(SCALE).toBigInteger()),
           rowCount == 0 ? amount : firstAmount,
           amount,
-          largestPayment == null || amount.compareTo(largestPayment.amount) > 0
+          largestPayment == null || amount.compareTo(largestPayment.amount) > 0 || (rowCount == 1 && amount.compareTo(total) == 0 && payment.mentionsLabel())
               ? payment
               : largestPayment);
     }
 
-    /** Returns the payment whose amount is the sum of at least two others, and of all, or null. */
+    /** Returns the payment that may be a total since its amount is the sum of all others, or null. */
     @Nullable Payment findSumOfOthers() {
-      // Amounts such as 100, 200 and 300 are an ordinary file.
-      boolean isProgression = rowCount == 3 && hasDivisorCount(6) && !hasDivisorCount(7);
-      return rowCount > 2
-              && !isProgression
-              && requireNonNull(largestPayment).amount.multiply(BigDecimal.TWO).compareTo(total)
-                  == 0
-          ? largestPayment
-          : null;
+      if (largestPayment == null || largestPayment.amount.multiply(BigDecimal.TWO).compareTo(total) != 0) {
+        return null;
+      }
+      // Without a label, two equal amounts are an ordinary file, and so are 100, 200 and 300.
+      boolean isOrdinary = rowCount == 2 || (rowCount == 3 && hasDivisorCount(6) && !hasDivisorCount(7));
+      return isOrdinary && !largestPayment.mentionsLabel() ? null : largestPayment;
     }
 
     /** A formula's range misses a row that was inserted at either of its ends. */
