@@ -74,18 +74,24 @@ final class TotalsDetector {
           divisor.gcd(amount.movePointRight(SCALE).toBigInteger()),
           rowCount == 0 ? amount : firstAmount,
           amount,
-          largestPayment == null || amount.compareTo(largestPayment.amount) > 0 || (rowCount == 1 && amount.compareTo(total) == 0 && payment.mentionsLabel())
+          largestPayment == null
+                  || amount.compareTo(largestPayment.amount) > 0
+                  || (rowCount == 1 && amount.compareTo(total) == 0 && payment.mentionsLabel())
               ? payment
               : largestPayment);
     }
 
-    /** Returns the payment that may be a total since its amount is the sum of all others, or null. */
+    /**
+     * Returns the payment that may be a total since its amount is the sum of all others, or null.
+     */
     @Nullable Payment findSumOfOthers() {
-      if (largestPayment == null || largestPayment.amount.multiply(BigDecimal.TWO).compareTo(total) != 0) {
+      if (largestPayment == null
+          || largestPayment.amount.multiply(BigDecimal.TWO).compareTo(total) != 0) {
         return null;
       }
       // Without a label, two equal amounts are an ordinary file, and so are 100, 200 and 300.
-      boolean isOrdinary = rowCount == 2 || (rowCount == 3 && hasDivisorCount(6) && !hasDivisorCount(7));
+      boolean isOrdinary =
+          rowCount == 2 || (rowCount == 3 && hasDivisorCount(6) && !hasDivisorCount(7));
       return isOrdinary && !largestPayment.mentionsLabel() ? null : largestPayment;
     }
 
