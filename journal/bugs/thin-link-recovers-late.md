@@ -24,3 +24,22 @@ While its relay reports a full link, a later rank now asks for at most 64 batche
 Making it also wait longer failed one seed of `RegionReturnTest`, with 5.19 s: a withholding relay reports a full link too. Dropping the fetch alone did not recover the seed.
 Whether this was also the cause of the earlier failures is not known. The remaining 20 s are the backlog at half a chain's rate.
 Both rules now use the report for the link from the source's region, since the chain's own [slowed the catch-up through a third region](partial-partition-never-catches-up.md#a-regression).
+
+## What the remaining time is
+
+At commit `7f186744`, seven further seeds with datagrams at 1.5 times the rate needed 7 to 10 periods, and one with TCP 10. None failed to recover.
+
+At 1.3 times, seed 1 carries the load without an outage on both transports. After the outage, neither run was back to its normal latency in 48 s.
+Headers, feedback and statuses leave the batches only about 1.15 times the chain's rate, and 1.33 times on the faster link. So each second of backlog takes 7 s or 3 s to clear, and no repair can clear an outage of 3 s much faster than in 10 s.
+With datagrams, the region accepted writes again 12 to 14 s after the outage, and with TCP after about 44 s.
+
+A trace of each delivery with TCP showed two further losses, of about 2 s each. Removing either did not help seed 2 at 1.5 times, which needed 10 periods before.
+
+| loss | attempt | periods |
+| --- | --- | --- |
+| The sender's lease expires in the outage. The next one repeats about 80 batches that the tunnel still holds. | An expired lease keeps its position for 4.5 s, and rewinds only if the subscriber does not advance. | 11 |
+| The tunnel delivers slowly for 3 s, probably because it takes the outage's retransmissions for congestion. | It ignores the feedback on packets that left before the outage ended. A standby's stream then shared the link. | 12 |
+
+Both were dropped. In those three runs the healthy regions' receipts also took over a second just after the outage, and in two of them Singapore had transfers that were not saved. That was not traced.
+
+`ThinLinkTest.regionRecoversWithinTenSeconds` is expected to fail.

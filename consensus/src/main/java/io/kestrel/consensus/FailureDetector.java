@@ -213,12 +213,14 @@ final class FailureDetector {
 
   /**
    * Returns when a leader that has work counts as silent. Suspicions do not bind, so this follows
-   * the measured time of a round; see journal/fast-failover.md.
+   * the measured time of a round; see journal/fast-failover.md. A shortage of CPU lengthens the
+   * rounds too, but delays the leader's answer to a status only by {@link #LAGS_PER_ANSWER} lags.
    */
   long computeSilenceDeadlineNanos(long proposalDueNanos) {
     long timeoutNanos =
-        getTimeoutNanos() / SILENCE_DIVISOR
-            + SILENT_ROUND_COUNT * meanRoundNanos
+        Math.min(
+                getTimeoutNanos() / SILENCE_DIVISOR + SILENT_ROUND_COUNT * meanRoundNanos,
+                getCommitTimeoutNanos() - computeLagNanos(LAGS_PER_ROUND))
             + computeLagNanos(LAGS_PER_ANSWER);
     if (proposalReceived) {
       return Math.max(proposalNanos, activityNanos) + timeoutNanos;
@@ -228,6 +230,13 @@ final class FailureDetector {
         : Math.max(
             Math.max(progressNanos, activityNanos) + timeoutNanos,
             proposalDueNanos + timeoutNanos / 2);
+  }
+
+  /** Returns when the current silence began. Unlike the deadline, no measured delay changes it. */
+  long getSilenceStartNanos(long proposalDueNanos) {
+    return Math.max(
+        activityNanos,
+        proposalReceived ? proposalNanos : Math.max(progressNanos, proposalDueNanos));
   }
 
   void onCommit() {

@@ -518,12 +518,21 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
     }
   }
 
+  /** Runs {@code task} unless the silence ends. It moves with the deadline, if that moves later. */
   private void scheduleWhileSilent(long delayNanos, Runnable task) {
+    long startNanos = detector.getSilenceStartNanos(host.getProposalDueNanos());
     long deadlineNanos = detector.computeSilenceDeadlineNanos(host.getProposalDueNanos());
     scheduler.schedule(
         delayNanos,
         () -> {
-          if (detector.computeSilenceDeadlineNanos(host.getProposalDueNanos()) == deadlineNanos) {
+          if (detector.getSilenceStartNanos(host.getProposalDueNanos()) != startNanos) {
+            return;
+          }
+          long extensionNanos =
+              detector.computeSilenceDeadlineNanos(host.getProposalDueNanos()) - deadlineNanos;
+          if (extensionNanos > 0) {
+            scheduleWhileSilent(extensionNanos, task);
+          } else {
             task.run();
           }
         });

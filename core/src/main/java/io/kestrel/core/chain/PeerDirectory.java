@@ -213,6 +213,13 @@ public final class PeerDirectory implements ChainListener {
     return contact != null && contact.deprioritized;
   }
 
+  /** Returns whether another local voter responds, and could take over this replica's roles. */
+  public boolean hasSuccessor() {
+    return getVoters(chains.getOwnClusterId()).stream()
+        .anyMatch(
+            voter -> !voter.equals(identityKey) && isResponsive(voter) && !isDeprioritized(voter));
+  }
+
   /** Notes a message from {@code peerKey}, and returns whether that is a known peer. */
   public boolean recordMessage(PublicKey peerKey) {
     refresh();

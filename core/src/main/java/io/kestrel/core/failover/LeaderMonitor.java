@@ -168,7 +168,10 @@ public final class LeaderMonitor implements LeaderObserver {
     return tip.merge().networkEpoch() >= expectedNetworkEpoch;
   }
 
-  /** Returns true at the end of a window in a third of which a due batch was late. */
+  /**
+   * Returns true in the second half of a window, once a due batch has been late for a third of the
+   * whole window.
+   */
   private boolean isPersistentlySlow(long batchDueNanos, LeaderTimeouts timeouts) {
     long limitNanos =
         timeouts.scaleLimit(builder.getLatenessToleranceNanos() * 6 / 5)
@@ -176,13 +179,16 @@ public final class LeaderMonitor implements LeaderObserver {
     if (batchDueNanos < scheduler.getMonotonicNanos() - limitNanos) {
       slowSampleCount++;
     }
-    if (++sampleCount
-        < WINDOW_TIMEOUT_COUNT * timeouts.commitTimeoutNanos() / Scheduler.TICK_NANOS) {
-      return false;
+    sampleCount++;
+    long windowSampleCount =
+        Math.max(
+            sampleCount,
+            WINDOW_TIMEOUT_COUNT * timeouts.commitTimeoutNanos() / Scheduler.TICK_NANOS);
+    boolean slow = sampleCount * 2L >= windowSampleCount && slowSampleCount * 3L > windowSampleCount;
+    if (sampleCount == windowSampleCount) {
+      sampleCount = 0;
+      slowSampleCount = 0;
     }
-    boolean slow = slowSampleCount * 3 > sampleCount;
-    sampleCount = 0;
-    slowSampleCount = 0;
     return slow;
   }
 }

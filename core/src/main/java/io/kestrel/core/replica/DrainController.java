@@ -54,12 +54,13 @@ final class DrainController {
     setReason(Reason.SHUTDOWN);
   }
 
-  /** Returns whether stopping now would delay transfers. */
+  /** Returns whether stopping now would delay transfers more than stopping later. */
   boolean holdsRoles() {
     OrderingStatus status = agreement.findStatus();
-    return (status != null && status.leading())
-        || exchange.carriesTransfers()
-        || api.isServingSubmissions();
+    return directory.hasSuccessor()
+        && ((status != null && status.leading())
+            || exchange.carriesTransfers()
+            || api.isServingSubmissions());
   }
 
   private void onTick() {

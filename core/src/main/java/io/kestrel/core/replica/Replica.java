@@ -242,7 +242,7 @@ public final class Replica {
     drain.drainForShutdown();
   }
 
-  /** Returns whether stopping now would delay transfers. */
+  /** Returns whether stopping now would delay transfers more than stopping later. */
   public boolean holdsRoles() {
     return drain.holdsRoles();
   }

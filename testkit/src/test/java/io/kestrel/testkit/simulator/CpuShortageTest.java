@@ -2,10 +2,14 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.runtime.Cancellable;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -86,6 +90,50 @@ class CpuShortageTest {
 
     assertThat(simulation.getBanks().awaitReceipts(List.of(0), MINUTE))
         .isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void hungLeaderIsReplacedBeforeTheCommitTimeoutWhileThreadsWaitUpTo600MillisForACore() {
+    Duration total = Duration.ZERO;
+    for (long seed = 1; seed <= 3; seed++) {
+      hangStarvedLeader(seed, Duration.ofMillis(600));
+      long viewChangeCount = simulation.getLog().getCount("view_changed");
+
+      total =
+          total.plus(
+              simulation.runUntil(
+                  "the view changes",
+                  () -> simulation.getLog().getCount("view_changed") > viewChangeCount,
+                  MINUTE));
+    }
+
+    assertThat(total.dividedBy(3)).isLessThan(Duration.ofMillis(2_700));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A receipt takes most of the 10 s without a fault, and a change of leader adds 3 s.",
+      withExceptions = AssertionError.class)
+  void regionWithAHungLeaderHasReceiptsWithinTenSecondsWhileThreadsWaitUpTo700MillisForACore() {
+    for (long seed = 1; seed <= 40; seed++) {
+      hangStarvedLeader(seed, Duration.ofMillis(700));
+
+      assertThat(simulation.getBanks().awaitReceipts(List.of(1), MINUTE))
+          .isLessThan(Duration.ofSeconds(10));
+    }
+  }
+
+  /** Starves every machine for 20 s, and then pauses the leader of cluster 1. */
+  private void hangStarvedLeader(long seed, Duration maxPause) {
+    Map<SimulatedReplica, Cancellable> starvations = new HashMap<>();
+    startNetwork(seed, replica -> starvations.put(replica, replica.starveCpu(maxPause)));
+    simulation.runFor(Duration.ofSeconds(20));
+    simulation.runUntil("clusterId=1 has a leader", () -> simulation.findLeader(1) != null, MINUTE);
+    SimulatedReplica leader = simulation.findLeader(1);
+    starvations.get(leader).cancel();
+    // The end of the last wait would also end the pause.
+    simulation.runFor(maxPause);
+    leader.setPaused(true);
   }
 
   private long getExecutedHeight() {

@@ -14,6 +14,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -73,6 +74,26 @@ class LyingLeaderTest {
     assertThat(liars).anyMatch(liar -> liar.getAttemptCounts().get(behavior) > 0);
     liars.forEach(liar -> liar.setBehaviors(Set.of()));
     simulation.finish(TIMEOUT);
+  }
+
+  @Test
+  void correctVoterLeadsWithinTenSecondsAfterFourLateLeadersInARow() {
+    Simulation simulation = new Simulation(SimulationSettings.create(1, 13));
+    List<SimulatedReplica> lateVoters = simulation.getReplicas().subList(0, 4);
+    List<Liar> liars = new ArrayList<>();
+    for (SimulatedReplica replica : lateVoters) {
+      liars.add(new Liar(simulation.getGenesis(), 0));
+      replica.setHooks(liars.getLast());
+    }
+    simulation.start().getBanks().startTraffic(40);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    liars.forEach(liar -> liar.setBehaviors(Set.of(Behavior.DELAY)));
+
+    simulation.runUntil(
+        "a correct voter leads",
+        () -> simulation.findLeader(0) == simulation.getReplicas().get(lateVoters.size()),
+        TIMEOUT);
   }
 
   /** A forger is replaced after one proposal, so it is given the leadership again and again. */

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -53,6 +54,19 @@ class OverloadTest {
         .isNotEmpty()
         .allMatch(outcome -> ((Outcome.Refused) outcome).code() == ErrorCode.OVERLOADED);
     assertThat(simulation.getLog().getCount("term_changed")).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Followers take a request in the leader's queue of checks for an omitted one.",
+      withExceptions = AssertionError.class)
+  void overloadOfSlowSignatureChecksReplacesNoLeader() {
+    startNetwork(SUSTAINABLE_RATE / 8);
+    heavyBank = openUnbatchedBank();
+
+    runLoad(SUSTAINABLE_RATE / 2, 10);
+
+    assertThat(simulation.getLog().getCount("view_changed")).isZero();
   }
 
   @Test

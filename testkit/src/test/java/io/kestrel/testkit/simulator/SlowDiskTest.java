@@ -6,6 +6,7 @@ import io.kestrel.core.replica.ReplicaStatus;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -95,6 +96,14 @@ class SlowDiskTest {
 
     assertThat(simulation.getLog().getCounts()).doesNotContainKey("outcome_refused");
     assertThat(simulation.getLog().getCount("outcome_saved")).isGreaterThan(250);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each batch waits for a sync, which is longer than a client waits for a batch.",
+      withExceptions = AssertionError.class)
+  void quorumWithSyncsOfTenSecondsRefusesNoWrite() {
+    quorumWithASlowDiskRefusesNoWrite(10_000);
   }
 
   @Test

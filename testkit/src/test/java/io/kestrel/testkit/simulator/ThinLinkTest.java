@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -36,6 +37,18 @@ class ThinLinkTest {
   @ParameterizedTest
   @MethodSource("listSeedsAndTransports")
   void regionRecoversFromAnOutage(long seed, boolean udpBlocked) {
+    assertRecovery(seed, udpBlocked, MAX_RECOVERY_PHASE_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The backlog of 3 s crosses the link at a third of the chain's rate.",
+      withExceptions = AssertionError.class)
+  void regionRecoversWithinTenSeconds() {
+    assertRecovery(1, /* udpBlocked= */ false, /* maxPhaseCount= */ 5);
+  }
+
+  private static void assertRecovery(long seed, boolean udpBlocked, int maxPhaseCount) {
     PacketConditions conditions = PacketConditions.REFERENCE.withUdpBlocked(udpBlocked);
     ExchangeScenario scenario =
         new ExchangeScenario(
@@ -63,7 +76,7 @@ class ThinLinkTest {
       previousMillis = currentMillis;
       currentMillis = scenario.submitTransfers(PHASE);
     } while (Arrays.stream(previousMillis).max().orElseThrow() > maxMillis
-        && ++phaseCount < MAX_RECOVERY_PHASE_COUNT);
+        && ++phaseCount < maxPhaseCount);
     assertThat(Arrays.stream(previousMillis)).allMatch(millis -> millis <= maxMillis);
   }
 
