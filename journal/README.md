@@ -170,6 +170,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Leads on the archive, snapshots and disks](leads-archive.md)
 - [Leads on the clients and the gateway](leads-clients.md)
 - [Leads on ordering](leads-ordering.md)
+- [Leads on stalls](leads-stalls.md)
 - [Leads on payments and files that needed no change, or remain](leads-payments.md)
 - [Leads on recovery, backups and monitoring](leads-recovery.md)
 

@@ -70,7 +70,7 @@ The last three ran at the same time as three of the first row, of which one pass
 One other run [failed in its set-up](old-disk-copy-races.md).
 
 **Still open.** One of the passing runs had its first receipt in Lagos after 9.9 s. The compilers take a third of the cores in the first half minute, and a restarted JVM needs 5 to 15 s to serve. With less CPU, the limit is missed again.
-In the simulator, with waits of up to 600 ms for a core, a hung leader stalls its region for over 10 s in at least 3 of 30 seeds, before and after.
+In the simulator, with waits of up to 600 ms for a core, a hung leader stalls its region for over 10 s in at least 3 of 30 seeds, before and after. [That was traced later](starved-region-replaces-hung-leader-late.md).
 
 ## Cost
 

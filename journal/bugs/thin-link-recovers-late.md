@@ -29,9 +29,9 @@ Both rules now use the report for the link from the source's region, since the c
 
 At commit `7f186744`, seven further seeds with datagrams at 1.5 times the rate needed 7 to 10 periods, and one with TCP 10. None failed to recover.
 
-At 1.3 times, seed 1 carries the load without an outage on both transports. After the outage, neither run was back to its normal latency in 48 s.
+At 1.3 times, seed 1 carries the load without an outage on both transports. After the outage, neither run was back to its normal latency in 40 s.
 Headers, feedback and statuses leave the batches only about 1.15 times the chain's rate, and 1.33 times on the faster link. So each second of backlog takes 7 s or 3 s to clear, and no repair can clear an outage of 3 s much faster than in 10 s.
-With datagrams, the region accepted writes again 12 to 14 s after the outage, and with TCP after about 44 s.
+With datagrams, the region accepted writes again 12 to 14 s after the outage, and with TCP after about 40 s.
 
 A trace of each delivery with TCP showed two further losses, of about 2 s each. Removing either did not help seed 2 at 1.5 times, which needed 10 periods before.
 
