@@ -184,7 +184,8 @@ public final class LeaderMonitor implements LeaderObserver {
         Math.max(
             sampleCount,
             WINDOW_TIMEOUT_COUNT * timeouts.commitTimeoutNanos() / Scheduler.TICK_NANOS);
-    boolean slow = sampleCount * 2L >= windowSampleCount && slowSampleCount * 3L > windowSampleCount;
+    boolean slow =
+        sampleCount * 2L >= windowSampleCount && slowSampleCount * 3L > windowSampleCount;
     if (sampleCount == windowSampleCount) {
       sampleCount = 0;
       slowSampleCount = 0;

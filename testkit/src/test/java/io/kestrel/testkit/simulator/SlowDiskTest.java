@@ -6,10 +6,10 @@ import io.kestrel.core.replica.ReplicaStatus;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every quorum needs a disk whose syncs take about as long as the timeouts, or far longer. */
 class SlowDiskTest {
