@@ -442,6 +442,10 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A region did not catch up through a third region](bugs/partial-partition-never-catches-up.md)
 - [A region of 40 voters returns slowly on a machine that is short of CPU](bugs/large-region-returns-slowly.md)
 - [A region on a thin link can recover late (open)](bugs/thin-link-recovers-late.md)
+- [A region that was short of CPU replaced a hung leader late (partly open)](bugs/starved-region-replaces-hung-leader-late.md)
+- [Four late leaders in a row kept a correct voter from leading for over 10 s](bugs/late-leaders-in-a-row.md)
+- [Replicas waited 4 s for a successor while their whole region stopped](bugs/stopping-region-waits-for-successor.md)
+- [An overload of signatures replaces healthy leaders (open)](bugs/overload-replaces-leaders.md)
 - [A region on a thin link did not recover from an outage of 3 s](bugs/thin-link-never-recovers.md)
 - [A region whose 13 voters all restarted had no receipt for 13 s](bugs/slow-restart-of-a-region.md)
 - [A region with an unknown engine name halted the network](bugs/unknown-engine.md)
