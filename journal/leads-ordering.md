@@ -27,8 +27,9 @@ Independent, model-run tests and readings suspected these. The ones that were bu
 | A raw client's request of 200 kB holds a link of 20 Mbit/s for 80 ms | A request is one signature and cannot be split. The bank's window then admits no other until it has executed. |
 | A key holder fills the handshake backlog | The client is unknown before the handshake, so a quota can only be its address's. Behind a shared proxy, that would refuse the other banks' handshakes, which now only wait. It needs a firewall. |
 | The JVM miscompiles again after a repair | Such a replica is one of the f faulty ones: it is disputed, stops voting and raises an alert each time. Only a new process discards compiled code, and an exit needs a supervisor. |
+| A logged batch's lost cut, and a mass expiry | Neither was changed. A million expiries take 50 s by [a measured choice](mass-expiry.md): 1,024 per cut delayed other banks' receipts by over 100 ms. No simulation reaches the lost cut. |
 | The balance index lags after a quarantine | It yields to ordering by design. |
-| Followers of 0.4.0 replace a leader that defers a request | Only during a rolling upgrade, for a doubtful deadline or hundreds of old IDs. It costs a view. |
+| Followers of 0.4.0 replace a leader that defers a request | Only during a rolling upgrade, for a doubtful deadline or hundreds of old IDs. It costs a view. Released followers cannot change, and a leader that deferred nothing for them would pay late commits. |
 
 ## Not settled
 

@@ -16,15 +16,26 @@ A model-run review listed the tests that were weaker in 0.4.0 than in 0.3.0. Eac
 | `SaturatedDiskTest` | The log no longer compresses arbitrary records, so they take 5 files. | The count has an upper bound again. |
 | `BalanceCheck`, `SettlementCheck` | They accepted any failure of a return. | A failed return needs its cause. `DEADLINE_PASSED` is still checked only by `checker/`, since the runner's table has no times. |
 
+## After the reviews
+
+Independent, model-run reviews judged these to be still weaker than before. Their new forms have had no such review.
+
+| test | what it had lost | now |
+| --- | --- | --- |
+| `ReturningVoterTest`, a kill under traffic | The voters had to replace the leader, and the first call had to be saved. | A new case requires both under traffic. The voter is killed once the leader has admitted the call, since a later call is rightly refused. |
+| `PeerMessageFuzzTest` | The bound of 1.5 times the idle size. | A new case has that bound, for every topic but read barriers, which 0.3.0 lacked. The busy case stays. |
+| `HeapLimiterTest` | It allowed 512 MiB against 288, since [the limit rose](mass-expiry.md). | Both limits run, with the former margin of 96 MiB. The peaks are 232 and 338 MiB. |
+| `StateCapacityTest` | A command that executes although a leader censors it by a low limit. | `StateLimitTest` requires one view and then the execution, which takes 20 s. |
+| `LateRequestTest` | Requests that mix commits and payments. | Three cases build one directly. That its payments outlast a doubtful commit is an expected failure again. |
+| `CombinedScenario` | Absences without a move, or within 600 ms of one. | The scenario `absences` has those draws. |
+| `IndexChecker` | It took an entry's keys from `EntryKeys`. | `RecordedKeys` derives them from the decoded entry. |
+| The mutant that trusts a failed sync | A timeout of the campaign counted as its detection. | `EntryStoreTest` must name the lost entries. |
+
+The busy case of `PeerMessageFuzzTest` depends on its schedule. With one more request, the arrays of `LinkArchive` doubled during the flood, which added 2.4 MB. Growing them by an eighth left 0.3 MB, but the busy size at 98% of its bound, so neither was kept.
+
 ## Not restored
 
-An independent, model-run review compared each test above with its form in 0.3.0. It judged three to be still weaker:
-
-- The kill under traffic no longer requires that the voters replace the leader, nor that the first call is saved. Only the variant without traffic does.
-- `PeerMessageFuzzTest` allows the busy replica 1.5 MiB more than the idle one, which the old bound did not. The review found 3 MiB there, of which 1 MB is used.
-- `HeapLimiterTest` allows 512 MiB against 288, since [the product's limit rose](mass-expiry.md).
-
-Two more keep their weaker form:
+Two tests keep their weaker form:
 
 - `ExchangeSimulationTest.replacingEveryFollowerInterruptsNoStream` allows one batch interval, which was 10 ms and is now 20 by default. At 20 ms, the highest latency of São Paulo is 246 ms without replacements, and 244, 260 and 259 with them.
   Ten control phases without a replacement had 243 to 244 ms, so the replacement does cause the 14 ms. It is less than one interval, and its cause was not traced.

@@ -18,7 +18,7 @@ That also keeps a bank from probing another's IDs.
 
 Before the index had all regions' keys, the same code answered `open` for an ended reservation and "nothing returned" after six returns. Four directed tests showed it, and the call refused until the runs existed.
 
-All end keys share one bank ID, and so one share of the index's disk reads. A bank that reads many old reservations can slow that read for others. This was not measured.
+All end keys share one bank ID, so their look-ups wait in the queue of their caller instead (`ReadBudgetTest.settlementReadsWaitInTheQueueOfTheirCaller`).
 
 ## Checking a return
 

@@ -17,6 +17,11 @@
 **Fix.** A member of a pending region sends every voter an empty control message twice a second. `LivenessCheck` admits a member's command, once all the others are ready and complete, only while a quorum responds.
 
 **Cost.** Pending members connect to all voters. Those of 0.4.0 send no such messages, so they must be upgraded before upgraded voters activate their region.
-While a correct member is down, a second liar that responds to some voters can cost the ordering region views, until the operators cancel the pending one.
 
-**Test.** `HandoverTest.lastReportOfALiarActivatesARegionOnlyWhileItsQuorumResponds`.
+**Two remainders,** found by a model-run reading and reproduced in the simulator:
+
+- Two liars of a region of seven sent their reports in one batch. Neither was the last when the voters checked it, so the region became active without a quorum. The check now applies once at most f members have yet to report.
+- Half of the voters could not reach the pending region. They abstained under the others' leaders, and their own were replaced for omitting the report: five views in 10 s. A voter now drops such a report at a change of leader, and takes none of that region for 20 s.
+  So it costs one view in 20 s, and an unrelated change of leader can delay an activation by as much. Voting is unchanged, so replicas of 0.4.0 are not affected.
+
+**Tests.** The three cases `HandoverTest.lastReport…`.

@@ -16,4 +16,7 @@ It still starts: ordinary loads need under 1 GiB, and a refusal would turn an up
   Reaching 2 GiB needs one total for these buffers, with eviction of the largest holder.
 - The requests that wait for receipts keep their total. A quarter of it equals one bank's quota, so that bank could starve all others.
 
+**No choice of the local limits fits 1 GiB.** Its old generation has about 440 MiB. An idle replica that installs the largest default state takes 381, and one incomplete message on each connection of 11 faulty voters another 110. Both sizes must be equal on all replicas.
+A lower limit of the state would refuse ledgers that 0.4.0 admitted. Closing connections when a full collection leaves the heap nearly full was not built: one peer can allocate faster than the notification arrives.
+
 **Tests.** `MemoryLimitsTest` sums the limits inside JVMs of 3 to 4 GiB, and is expected to fail for 1 GiB. `ApiMemoryTest` fills the sessions of a small heap.

@@ -6,6 +6,7 @@ import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.VerificationBudgets;
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.ExpiringSet;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.ledger.ClusterState;
@@ -42,6 +43,7 @@ public final class ControlRecordPool implements ChainListener {
   private static final long OVERDUE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
   private static final long NONCE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final long PENDING_HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long ACTIVATION_RETRY_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   private final SigningContext signing;
   private final ChainStore chains;
@@ -59,6 +61,10 @@ public final class ControlRecordPool implements ChainListener {
       new RecordQueue<>(MAX_COMMAND_COUNT_PER_SENDER);
   private final RecordQueue<RestartNonce> nonces = new RecordQueue<>(MAX_NONCE_COUNT_PER_SENDER);
   private final ComplaintTally complaints = new ComplaintTally();
+
+  /** The pending clusters whose last report has recently outlasted a leader. */
+  private final ExpiringSet<Integer> deferredClusterIds;
+
   private @Nullable RestartNonce ownNonce;
   private Runnable changeListener = () -> {};
   private int nextClusterIndex;
@@ -86,6 +92,7 @@ public final class ControlRecordPool implements ChainListener {
     this.network = environment.network();
     this.scheduler = environment.scheduler();
     this.diagnostics = environment.diagnostics();
+    this.deferredClusterIds = new ExpiringSet<>(scheduler, ACTIVATION_RETRY_NANOS);
   }
 
   public CommandSlots getCommandSlots() {
@@ -183,6 +190,30 @@ public final class ControlRecordPool implements ChainListener {
               commands.removeIf(
                   command -> dropped.stream().anyMatch(other -> isSameReport(command, other))));
     }
+  }
+
+  /**
+   * Defers each report that would activate a cluster. If only some voters hear from that cluster,
+   * the report fails the view of each leader that does, and they replace each one that does not.
+   */
+  public void onLeaderChanged() {
+    for (EncodedCommand command : commands.listOldest(Integer.MAX_VALUE)) {
+      ClusterState cluster = findActivatedCluster(command);
+      if (cluster != null) {
+        deferredClusterIds.add(cluster.getClusterId());
+      }
+    }
+    commands.removeIf(this::isDeferredActivation);
+  }
+
+  private boolean isDeferredActivation(EncodedCommand command) {
+    ClusterState cluster = findActivatedCluster(command);
+    return cluster != null && deferredClusterIds.contains(cluster.getClusterId());
+  }
+
+  private @Nullable ClusterState findActivatedCluster(EncodedCommand command) {
+    return liveness.findActivatedCluster(
+        SignedCommand.fromEncodedCommand(command).command().scope());
   }
 
   /** Ignores the expiry, which differs between the retries of one report. */
@@ -307,7 +338,8 @@ public final class ControlRecordPool implements ChainListener {
             sender, Math.min(command.bytes().length / Signature.SIZE, OperatorSet.MAX_KEY_COUNT));
         if (meetsPreconditions(command, chain.getTip().header().timestampMillis())
             && isFirstForFreeSlot(command)
-            && !isForeignWithdrawal(command)) {
+            && !isForeignWithdrawal(command)
+            && !isDeferredActivation(command)) {
           commands.add(command, sender, nowNanos);
           stateCapacity.reserveGrowth(SignedCommand.fromEncodedCommand(command).command());
         }

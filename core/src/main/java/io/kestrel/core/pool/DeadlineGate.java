@@ -189,8 +189,15 @@ final class DeadlineGate {
         return true;
       }
       return isBounded()
+          && (role == Role.VOTER || !isAwaitingLead(deadlineMillis))
           && maxTimeMillis.getAsLong() - TimeUnit.NANOSECONDS.toMillis(nowNanos - arrivalNanos)
               <= deadlineMillis;
+    }
+
+    /** After a step of the own clocks, execution fails a deadline until it has proved the lead. */
+    private boolean isAwaitingLead(long deadlineMillis) {
+      return chains.getChainTimeMillis() - executor.getLeadMillis(chains.getOwnClusterId())
+          > deadlineMillis;
     }
 
     boolean isBounded() {

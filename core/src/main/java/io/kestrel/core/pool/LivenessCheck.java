@@ -138,29 +138,49 @@ public final class LivenessCheck {
   }
 
   /**
-   * The last member's report activates a pending cluster, and a liar can send it at any time. Its
-   * author always counts, so that it cannot divide the voters by responding to some.
+   * The last report activates a pending cluster, and f liars can send theirs together at any time.
+   * Members that have yet to report always count, so that they cannot divide the voters by
+   * responding to some.
    */
   private @Nullable String findLastReportRefusal(Scope.ReplicaScope author) {
-    ClusterState cluster = ledger.findCluster(author.clusterId());
-    if (cluster == null || cluster.getStatus() != ClusterStatus.PENDING) {
+    ClusterState cluster = findActivatedCluster(author);
+    if (cluster == null) {
       return null;
     }
-    int liveCount = 1;
-    for (MemberState member : cluster.getMembers()) {
-      if (!member.getIdentityKey().equals(author.identityKey())) {
-        if (!member.isReady() || !member.isComplete()) {
-          return null;
-        }
-        liveCount += directory.isResponsive(member.getIdentityKey()) ? 1 : 0;
-      }
-    }
+    long liveCount =
+        cluster.getMembers().stream()
+            .filter(
+                member ->
+                    isReportAwaited(member, author)
+                        || directory.isResponsive(member.getIdentityKey()))
+            .count();
     int memberCount = cluster.getMembers().size();
     int quorumSize = memberCount - Configuration.computeFaultTolerance(memberCount);
     return liveCount >= quorumSize
         ? null
         : "pending region %s has responsiveMemberCount=%d, expected at least quorumSize=%d"
             .formatted(cluster.getName(), liveCount, quorumSize);
+  }
+
+  /** Returns the pending cluster that a command of {@code scope} may activate, or null. */
+  @Nullable ClusterState findActivatedCluster(Scope scope) {
+    if (!(scope instanceof Scope.ReplicaScope author)) {
+      return null;
+    }
+    ClusterState cluster = ledger.findCluster(author.clusterId());
+    if (cluster == null || cluster.getStatus() != ClusterStatus.PENDING) {
+      return null;
+    }
+    long awaitedCount =
+        cluster.getMembers().stream().filter(member -> isReportAwaited(member, author)).count();
+    int faultTolerance = Configuration.computeFaultTolerance(cluster.getMembers().size());
+    return awaitedCount <= Math.max(1, faultTolerance) ? cluster : null;
+  }
+
+  private static boolean isReportAwaited(MemberState member, Scope.ReplicaScope author) {
+    return !member.isReady()
+        || !member.isComplete()
+        || member.getIdentityKey().equals(author.identityKey());
   }
 
   private @Nullable String findRetirementRefusal(Command command, Predicate<Integer> isLive) {

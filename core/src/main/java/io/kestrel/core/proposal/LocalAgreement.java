@@ -452,6 +452,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
       leaderHeight = 0;
       leaderObserver.onLeaderChanged();
       requests.onLeaderChanged();
+      controlRecords.onLeaderChanged();
     }
   }
 

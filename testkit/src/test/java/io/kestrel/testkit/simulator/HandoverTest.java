@@ -17,6 +17,7 @@ import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.batch.ReadinessProof;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.ReplicaOperation;
@@ -34,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -445,8 +447,43 @@ class HandoverTest extends MembershipScenario {
     assertThat(submitFreshReadyReport(liar)).isEqualTo(ClusterStatus.ACTIVE);
   }
 
-  /** Returns the status of the member's cluster afterwards. */
-  private ClusterStatus submitFreshReadyReport(SimulatedReplica member) {
+  @Test
+  void lastReportThatHalfOfTheVotersCannotCheckCostsOneView() {
+    startQuietNetwork(4);
+    var _ = simulation.getOperator().addRegion("nairobi", 4);
+    SimulatedReplica member = simulation.getReplicas(1).getFirst();
+    var _ = withholdReadyReports(member);
+    List<Host> cutOffHosts =
+        listFollowers(0).subList(1, 3).stream().map(SimulatedReplica::getHost).toList();
+    var partition =
+        simulation
+            .getLinks()
+            .cutLinks((from, to) -> from.region().equals("nairobi") && cutOffHosts.contains(to));
+    simulation.runFor(Duration.ofSeconds(3));
+    long viewChangeCount = getEventCount("view_changed");
+
+    assertThat(submitFreshReadyReport(member)).isEqualTo(ClusterStatus.PENDING);
+
+    assertThat(getEventCount("view_changed") - viewChangeCount).as("of 4 voters").isEqualTo(4);
+    partition.cancel();
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(submitFreshReadyReport(member)).isEqualTo(ClusterStatus.ACTIVE);
+  }
+
+  @Test
+  void lastReportsOfTwoLiarsInOneBatchActivateNoRegionWithoutAQuorum() {
+    startQuietNetwork(4);
+    var _ = simulation.getOperator().addRegion("nairobi", 7);
+    List<SimulatedReplica> members = simulation.getReplicas(1);
+    var _ = withholdReadyReports(members.get(0), members.get(1));
+    members.subList(2, 5).forEach(SimulatedReplica::kill);
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(submitFreshReadyReport(members.get(0), members.get(1)))
+        .isEqualTo(ClusterStatus.PENDING);
+  }
+
+  private EncodedCommand signReadyReport(SimulatedReplica member) {
     var identityKey = member.getMember().identityKey();
     Command report =
         new Command(
@@ -456,11 +493,14 @@ class HandoverTest extends MembershipScenario {
     SigningContext signing =
         new SigningContext(FastSignatureScheme.INSTANCE, simulation.getGenesis().getNetworkId());
     PrivateKey key = simulation.getKeys().getIdentityKey(member.getName());
+    return SignedCommand.createSigned(signing, report, List.of(key)).toEncodedCommand();
+  }
+
+  /** Returns the status of the members' cluster afterwards. */
+  private ClusterStatus submitFreshReadyReport(SimulatedReplica... members) {
     ControlMessage message =
         new ControlMessage(
-            List.of(SignedCommand.createSigned(signing, report, List.of(key)).toEncodedCommand()),
-            List.of(),
-            List.of());
+            Stream.of(members).map(this::signReadyReport).toList(), List.of(), List.of());
     for (SimulatedReplica voter : simulation.getReplicas(0)) {
       unfilteredNetwork.send(
           voter.getMember().identityKey(), Topic.CONTROL_RECORDS, message.toBytes());
@@ -599,9 +639,9 @@ class HandoverTest extends MembershipScenario {
   }
 
   /** Returns the tasks that send the reports, once the other members have reported. */
-  private List<Runnable> withholdReadyReports(SimulatedReplica member) {
+  private List<Runnable> withholdReadyReports(SimulatedReplica... members) {
     List<Runnable> delayedReports = new ArrayList<>();
-    member.setHooks(
+    ServerHooks hooks =
         new ServerHooks() {
           @Override
           public Environment decorateEnvironment(Environment environment, ReplicaStorage storage) {
@@ -618,8 +658,11 @@ class HandoverTest extends MembershipScenario {
                       }
                     }));
           }
-        });
-    restartReplica(member);
+        };
+    for (SimulatedReplica member : members) {
+      member.setHooks(hooks);
+      restartReplica(member);
+    }
     runUntil("the report", () -> !delayedReports.isEmpty());
     simulation.runFor(TIME_TO_VOTE);
     return delayedReports;

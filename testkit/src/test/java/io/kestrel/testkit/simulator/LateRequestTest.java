@@ -113,6 +113,29 @@ class LateRequestTest {
     assertCommitSucceeds(reservation);
   }
 
+  /** Execution takes the step for an outage until a majority has imported a later batch. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void timelyCommitsSucceedWhileTheHomesClocksStepAhead(int homeId) {
+    this.homeId = homeId;
+    startNetwork(0);
+    List<TransferReceipt> reservations = new ArrayList<>();
+    for (int count = 0; count < 20; count++) {
+      reservations.add(createReservation(getTimeIn(600_000)));
+    }
+    long suspicionCount = simulation.getLog().getCount("leader_suspected");
+
+    simulation.getReplicas(homeId).forEach(voter -> voter.setClockOffsetMillis(3_600_000));
+    List<CompletableFuture<Outcome>> commits = new ArrayList<>();
+    for (TransferReceipt reservation : reservations) {
+      commits.add(getHomeBank().commitReservation(createId(), reservation, 1));
+      simulation.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(commits).map(commit -> awaitReceipt(commit).getResult()).containsOnly(ResultCode.OK);
+    assertThat(simulation.getLog().getCount("leader_suspected")).isEqualTo(suspicionCount);
+  }
+
   /** The outage is longer than the time that remains after it. */
   @ParameterizedTest
   @ValueSource(longs = {0, -8_000})
