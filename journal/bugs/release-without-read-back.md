@@ -15,3 +15,6 @@
 **Cost.** Each voter reads the dropped prefix once per retirement, and once per removal of a silent voter if every region has dropped entries: 83 minutes for 500 GB at 100 MB/s (computed). Only the release waits, but so does that of any voter of the region that is removed meanwhile. A running voter's replacement reads at most the few ranges that it had yet to delete. After the upgrade, a network with an earlier retirement reads its archives once.
 
 **Test.** `ArchiveReleaseTest`, and two mutations.
+
+The `archive` campaign at first missed a removed read-back, because the scrub of its short history found any damage before the release. It now restarts the remaining voters first, which delays their scrubs. At the release it checks that their archives were read in full, and that f + 1 of them have noticed a damaged segment.
+Without the read-back of the archives, 2 of 5 such seeds failed; without that of the disks, 3 of 4. Two mutations keep that so.

@@ -1,13 +1,12 @@
 package io.kestrel.testkit.campaign;
 
 import io.kestrel.ledger.Archive;
-import io.kestrel.storage.disk.FileNames;
 import io.kestrel.storage.disk.Frames;
-import io.kestrel.testkit.disk.SimulatedDisk;
 import io.kestrel.testkit.disk.SimulatedObjectStore;
 import io.kestrel.testkit.simulator.SimulatedReplica;
 import io.kestrel.testkit.simulator.Simulation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -17,6 +16,7 @@ import java.util.function.BiConsumer;
  */
 record LastCopyFaults(Simulation simulation, Duration timeout) {
   private static final String FIRST_SEGMENT_PREFIX = "segment-0.";
+  private static final Duration SLOW_STORE_DELAY = Duration.ofMillis(1_500);
 
   void injectFault(long seed) {
     List<Integer> clusterIds = simulation.getNewestLedger().getTopology().clusterIds();
@@ -27,7 +27,7 @@ record LastCopyFaults(Simulation simulation, Duration timeout) {
           clusterIds.getFirst(),
           (store, name) -> store.makeObjectUnreadable(name, simulation.getRandom()));
     } else {
-      retireLastIntactRegion(clusterIds);
+      retireLastIntactRegion(clusterIds, /* damagesArchives= */ seed % 2 == 0);
     }
   }
 
@@ -50,23 +50,34 @@ record LastCopyFaults(Simulation simulation, Duration timeout) {
         timeout);
   }
 
-  /** Damages the first segment in every other region, and destroys each disk at its release. */
-  private void retireLastIntactRegion(List<Integer> clusterIds) {
+  /**
+   * Damages the oldest segment of each disk in every other region, and destroys each retired disk
+   * at its release. With {@code damagesArchives}, their stores are also damaged and slow, so that
+   * their read-back decides the release. Otherwise they keep no archive, whose uploads would find
+   * the damage.
+   */
+  private void retireLastIntactRegion(List<Integer> clusterIds, boolean damagesArchives) {
     int retiredId = clusterIds.getLast();
-    List<SimulatedReplica> leaving = listRunningVoters(retiredId);
-    for (int clusterId : clusterIds.subList(0, clusterIds.size() - 1)) {
-      // The scrub of a slow store finds the damage later than the release could follow.
-      simulation.getArchives().setDelay(clusterId, Duration.ofMillis(700));
-      forEachFirstObject(
-          clusterId,
-          (store, name) -> {
-            if (store.isIntact(name)) {
-              store.flipBit(name, Frames.HEADER_BYTES);
-            }
-          });
-      simulation.getVoters(clusterId).stream()
-          .map(SimulatedReplica::getDisk)
-          .forEach(LastCopyFaults::damageFirstSegment);
+    List<Integer> remainingIds = clusterIds.subList(0, clusterIds.size() - 1);
+    List<SimulatedReplica> leaving = ReadBackChecker.listRunningVoters(simulation, retiredId);
+    if (!damagesArchives) {
+      remainingIds.forEach(this::disableArchive);
+    }
+    // A scrub would find the damage of so short a history at once, but not just after a start.
+    remainingIds.forEach(this::restartVoters);
+    List<ReadBackChecker> checkers = new ArrayList<>();
+    for (int clusterId : remainingIds) {
+      if (damagesArchives) {
+        simulation.getArchives().setDelay(clusterId, SLOW_STORE_DELAY);
+        forEachFirstObject(
+            clusterId,
+            (store, name) -> {
+              if (store.isIntact(name)) {
+                store.flipBit(name, Frames.HEADER_BYTES);
+              }
+            });
+      }
+      checkers.add(ReadBackChecker.damageDisks(simulation, clusterId));
     }
     var _ = simulation.getOperator().retireRegion(retiredId, clusterIds.getFirst());
     simulation.runUntil(
@@ -76,27 +87,35 @@ record LastCopyFaults(Simulation simulation, Duration timeout) {
                 .anyMatch(
                     replica -> replica.getReplica().getStatus().membership().canBeSwitchedOff()),
         timeout);
+    ReadBackChecker.checkMajority(checkers);
     simulation.getReplicas(retiredId).forEach(SimulatedReplica::losePower);
     for (int clusterId : simulation.getNewestLedger().getTopology().clusterIds()) {
       simulation.getArchives().setDelay(clusterId, Duration.ZERO);
       // A restart drops the entries that are still in memory.
-      for (SimulatedReplica voter : listRunningVoters(clusterId)) {
-        voter.kill();
-        voter.start();
-      }
+      restartVoters(clusterId);
     }
   }
 
-  /** Omits the twins that have been stopped. */
-  private List<SimulatedReplica> listRunningVoters(int clusterId) {
-    return simulation.getVoters(clusterId).stream().filter(SimulatedReplica::isRunning).toList();
+  private void disableArchive(int clusterId) {
+    if (simulation.getArchives().getHistory(clusterId).archive() != null) {
+      var _ = simulation.getArchives().setArchive(clusterId, null, 0);
+    }
+    simulation.runUntil(
+        "every voter stores the whole ledger",
+        () ->
+            simulation.getOperator().isIdle()
+                && ReadBackChecker.listRunningVoters(simulation, clusterId).stream()
+                    .map(voter -> voter.getReplica().getStatus().sync())
+                    .allMatch(
+                        sync -> sync.historyComplete() && sync.archive().retentionFloor() == 0),
+        timeout);
   }
 
-  private static void damageFirstSegment(SimulatedDisk disk) {
-    disk.listPaths().stream()
-        .filter(
-            path -> path.contains("/" + FileNames.formatName(0, "-")) && path.endsWith(".segment"))
-        .forEach(path -> disk.flipBit(path, Frames.HEADER_BYTES, 0));
+  private void restartVoters(int clusterId) {
+    for (SimulatedReplica voter : ReadBackChecker.listRunningVoters(simulation, clusterId)) {
+      voter.kill();
+      voter.start();
+    }
   }
 
   private void forEachFirstObject(int clusterId, BiConsumer<SimulatedObjectStore, String> fault) {

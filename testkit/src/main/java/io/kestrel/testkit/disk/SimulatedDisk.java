@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,13 @@ public final class SimulatedDisk {
   public void flipBit(String path, int offset, int bitIndex) {
     corruptedPaths.add(path);
     getContent(path).flipBit(offset, bitIndex);
+  }
+
+  /** Flips a bit, and returns a test of whether {@code path} still names the damaged file. */
+  public BooleanSupplier damageFile(String path, int offset) {
+    flipBit(path, offset, 0);
+    FileContent damaged = getContent(path);
+    return () -> listPaths().contains(path) && getContent(path).equals(damaged);
   }
 
   /** Fails every read and every partial write of the sector that includes {@code offset}. */

@@ -143,6 +143,13 @@ class CampaignTest {
     }
   }
 
+  /** The same for three seeds that end with one kind of retirement. */
+  void runArchiveRetirements(int firstSeed, int step) {
+    for (int index = 0; index < 3; index++) {
+      new ArchiveScenario(firstSeed + (long) index * step).run();
+    }
+  }
+
   @Test
   void settlementKeepsItsInvariantsUnderFaults() {
     Campaign.Result result = Campaign.runSeeds(ScenarioKind.SETTLEMENT, 1, 20, _ -> {});

@@ -108,6 +108,20 @@ final class ArchiveMutations {
                 "simulator.DiskReadBackTest", "retiredRegionIsReleasedOnlyAfterTheRepair"),
             "serves every entry|is complete"),
         new Mutation(
+            "archive: the campaign releases a region before the read-back of the archives",
+            "core.sync.archive.Departure",
+            "verifiedArchiveSize != DepartureEvidence.ALL_VERIFIED",
+            "false",
+            Detector.create("campaign.CampaignTest", "runArchiveRetirements", 8, 12),
+            "was released.*unread|every archive is intact"),
+        new Mutation(
+            "archive: the campaign releases a region before the read-back of the disks",
+            "core.sync.archive.DiskReadBack",
+            "isJoining || (successor",
+            "true || (successor",
+            Detector.create("campaign.CampaignTest", "runArchiveRetirements", 11, 6),
+            "was released.*noticed"),
+        new Mutation(
             "archive: the status omits the read-back of the disks",
             "core.sync.StateSync",
             "archiveSync.countUnverifiedDiskEntries()",
