@@ -16,4 +16,4 @@ A new home that is silent, or runs 0.4.0, passes after 2 s. So does a move from 
 
 **Cost.** One more message per query, and a poll of the new home before a move.
 
-**Test.** `SkippedKeysTest.bankThatMovedBeforeTheGapPaysAfterAnotherMove` and `refusesToGiveBanksAHomeThatLacksIds`, and `RegionStatusTest` for the refusal's condition.
+**Test.** `SkippedKeysTest.bankThatMovedBeforeTheGapPaysAfterAnotherMove` and `refusesToGiveBanksAHomeThatLacksIds`, and `RegionStatusTest` for the refusal's condition. `SkippedKeysTest.bankThatIsMovedIntoTheGapWithAnOverridePays` is an expected failure for what remains.

@@ -8,8 +8,8 @@
 
 **Fix.** Each archived run has a second filter with another salt on the disk, of which a look-up reads one line after a match. A replica builds it before it drops the run's blocks. A joiner copies it from f + 1 voters that agree, but only while its last cut is under a minute old, since the voters of a stale ledger may all have left. Otherwise, and after an upgrade or under earlier rules, it builds it from the archive. Damage deletes the file, and never hides an ID.
 
-**What remains.** Both filters match once in 6 million times per run: 2.4 in a million new IDs after a year, by calculation. Only storing every key would end that, which is what the archive avoids.
+**What remains.** Both filters match once in 6 million times per run: 2.4 in a million new IDs after a year, by calculation. Only storing every key would end that, which is what the archive avoids. Taking a match for a new ID would pay old ones again, and a third filter would only lower the rate.
 
 **Cost.** 2.6 bytes of disk per archived key, which a joiner copies after it is complete.
 
-**Test.** `ArchivedFilterMatchTest`.
+**Test.** `ArchivedFilterMatchTest`. Its `newIdThatMatchesBothFiltersIsPaid` is an expected failure for what remains.

@@ -11,8 +11,9 @@
 **Second fix.** That check missed the SDK, and two concurrent proposals with the same ID. Under rules version 4, `add_region_with_id` signs the ID, and execution checks it.
 
 **Third fix.** The member files of 0.2.0 name no ID, so `region add` now refuses them, and says which line to add. Signing the next ID for them was rejected: two concurrent proposals would both get it.
-An SDK program that builds an `AddRegion` without an ID is still unchecked, and `region cancel` undoes its mistake.
+
+**Fourth fix.** An SDK program of an earlier release builds an `AddRegion` without an ID. No voter can check that, since the command does not carry it, and refusing it would break the program. Its replicas do follow the ledger, so they now log `cluster_id_mismatch` with both IDs. `region cancel` undoes the mistake.
 
 **Cost.** Those two files have version 2, which 0.2.0 cannot read. All other member files and proposals keep version 1.
 
-**Tests.** `RegionTest.addsARegionOnlyUnderTheIdThatItNames`, `RegionCommandsTest.refusesRegionWhoseReplicasHaveAnotherClusterId`, `refusesRegionWhoseMemberFilesNameNoClusterId` and `additionIsSubmittedOnlyWhileItsClusterIdIsTheNext`.
+**Tests.** `WrongClusterIdTest`, `RegionTest.addsARegionOnlyUnderTheIdThatItNames`, `RegionCommandsTest.refusesRegionWhoseReplicasHaveAnotherClusterId`, `refusesRegionWhoseMemberFilesNameNoClusterId` and `additionIsSubmittedOnlyWhileItsClusterIdIsTheNext`.

@@ -54,6 +54,7 @@ import io.kestrel.core.sync.snapshot.SnapshotRestorer;
 import io.kestrel.core.sync.snapshot.SnapshotSchedule;
 import io.kestrel.core.sync.snapshot.SnapshotWriter;
 import io.kestrel.core.sync.trust.AdditionCollector;
+import io.kestrel.core.sync.trust.ClusterIdMonitor;
 import io.kestrel.core.sync.trust.OfferSigner;
 import io.kestrel.core.sync.trust.PendingRegionConnector;
 import io.kestrel.core.sync.trust.ProofImporter;
@@ -131,6 +132,7 @@ public final class StateSync implements ExecutionListener {
   private final ClusterHistoryPoll clusterHistory;
   private final SnapshotFetcher fetcher;
   private final PendingRegionConnector pendingRegionConnector;
+  private final ClusterIdMonitor clusterIdMonitor;
 
   private long previousCutLedgerSize;
   private long lastCutMillis;
@@ -213,6 +215,8 @@ public final class StateSync implements ExecutionListener {
             environment);
 
     pendingRegionConnector = new PendingRegionConnector(ledger, directory, client);
+    clusterIdMonitor =
+        new ClusterIdMonitor(settings.clusterId(), directory.getIdentityKey(), ledger, diagnostics);
     clusterHistory =
         new ClusterHistoryPoll(
             settings.clusterId(),
@@ -469,6 +473,7 @@ public final class StateSync implements ExecutionListener {
     }
     catchUp.onTick(locator);
     pendingRegionConnector.onTick();
+    clusterIdMonitor.onTick();
     additionCollector.onTick();
     archiveSync.onTick();
     storedHistory.onTick();

@@ -24,10 +24,12 @@ import java.util.UUID;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new ID matches the filter of an archived run, while no archive is reachable. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -91,7 +93,38 @@ class ArchivedFilterMatchTest extends ArchiveScenarioSteps {
     assertMatchingIdIsPaid();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "only the archive has the keys that could refute a match of both filters",
+      withExceptions = AssertionError.class)
+  void newIdThatMatchesBothFiltersIsPaid() {
+    store.setDown(true);
+    IdStore index = getLeader(FRANKFURT).getStorage().idIndex();
+    UUID id =
+        streamMatchingIds()
+            .filter(
+                candidate ->
+                    index.findPositions(List.of(TransferKey.create(BANK_ID, candidate)))[0]
+                        != TransferIdIndex.ABSENT)
+            .findFirst()
+            .orElseThrow();
+
+    var outcome = simulation.getBanks().submit(BANK_ID, oldReceipt.getTransfer().withId(id));
+    simulation.runFor(TIME_TO_VOTE);
+
+    assertThat(outcome).isCompletedWithValueMatching(Outcome.Saved.class::isInstance);
+  }
+
   private void assertMatchingIdIsPaid() {
+    Transfer transfer =
+        oldReceipt.getTransfer().withId(streamMatchingIds().findFirst().orElseThrow());
+
+    assertThat(awaitResult(simulation.getBanks().submit(BANK_ID, transfer)))
+        .isInstanceOf(Outcome.Saved.class);
+  }
+
+  /** Returns new IDs that match the first filter of the archived run. */
+  private Stream<UUID> streamMatchingIds() {
     IdStore index = getLeader(FRANKFURT).getStorage().idIndex();
     RunManifest manifest =
         requireNonNull(
@@ -101,23 +134,23 @@ class ArchivedFilterMatchTest extends ArchiveScenarioSteps {
             index.readFilters(manifest.getRun(), 0, manifest.getHeader().getPartitionCount()));
     long[] words = MemorySegment.ofArray(filters).toArray(RunFilter.WORD);
     RandomGenerator random = new SplittableRandom(1);
-    UUID id =
-        Stream.generate(() -> new UUID(random.nextLong(), random.nextLong()))
-            .filter(candidate -> matchesFilter(manifest, words, candidate))
-            .findFirst()
-            .orElseThrow();
-
-    Transfer old = oldReceipt.getTransfer();
-    Outcome outcome = awaitResult(simulation.getBanks().submit(BANK_ID, old.withId(id)));
-
-    assertThat(outcome).isInstanceOf(Outcome.Saved.class);
+    long salt = manifest.getHeader().computeSalt();
+    // Millions of candidates share this row.
+    long[] key = new long[IdRows.WORD_COUNT];
+    return random
+        .longs()
+        .filter(
+            idHigh -> {
+              IdRows.putKey(key, 0, BANK_ID, idHigh, 1);
+              return matchesFilter(manifest, words, salt, key);
+            })
+        .mapToObj(idHigh -> new UUID(idHigh, 1));
   }
 
-  private static boolean matchesFilter(RunManifest manifest, long[] words, UUID id) {
+  private static boolean matchesFilter(RunManifest manifest, long[] words, long salt, long[] key) {
     RunManifest.Header header = manifest.getHeader();
-    long[] key = IdRows.encodeKeys(List.of(TransferKey.create(BANK_ID, id)));
     int partition = manifest.findPartition(key, 0);
-    long keyHash = IdRows.computeKeyHash(header.computeSalt(), key, 0);
+    long keyHash = IdRows.computeKeyHash(salt, key, 0);
     long offset =
         header.getFilterOffset(partition)
             + RunFilter.selectLineOffset(keyHash, header.getFilterBytes(partition));

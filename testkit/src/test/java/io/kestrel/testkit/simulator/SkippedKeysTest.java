@@ -19,6 +19,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A region that skipped its own batches marks keys as if it had executed them. */
 class SkippedKeysTest extends MembershipScenario {
@@ -93,6 +94,23 @@ class SkippedKeysTest extends MembershipScenario {
                 simulation.getBanks().submitNew(earlierBankId),
                 Duration.ofSeconds(5)))
         .isInstanceOf(Outcome.Saved.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the new home lacks the IDs of its gap, and no other region can vouch for them",
+      withExceptions = AssertionError.class)
+  void bankThatIsMovedIntoTheGapWithAnOverridePays() {
+    returnBySnapshot(cutInboundLinks());
+    int bankId = SimulatedBanks.getFirstBankId(SINGAPORE);
+    simulation.getOperator().allowIncompleteHistory();
+    simulation.await("the move", simulation.getOperator().moveBank(bankId, SAO_PAULO), TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    var outcome = simulation.getBanks().submitNew(bankId);
+    simulation.runFor(TIME_TO_VOTE);
+
+    assertThat(outcome).isCompletedWithValueMatching(Outcome.Saved.class::isInstance);
   }
 
   @ParameterizedTest
