@@ -16,6 +16,7 @@ Independent, model-run tests suspected these in 0.4.0 and in the first fixes. Th
 | lead | verdict |
 | --- | --- |
 | A replaced voter that was killed before its release stayed unreleased for minutes, on real processes. | It repeats at once, but the test waited for the voter's own report that it had erased its keys, which a dead process cannot make. `member replace` does not wait for that. `JoinProcessTest` now awaits both releases: `wipe its disk` while the voter is dead, and its report after a restart. |
+| A new voter is stuck while the archive is destroyed: once, on a saturated machine, its status did not show it as a voter. | In a repetition on the same build it voted and lacked no entry, and the command withheld the release. The first run kept no logs; its probe had a timeout of 2 s. |
 | A voter with an old disk reports a complete history. | It is complete up to its own ledger's end, and releases nothing: each confirmation names an epoch or a size that it must have executed, and clients count only views of the current epoch. |
 | A removed learner is released without a read-back. | `member remove` refuses a learner, and `member cancel` releases no disk. The learner's own report is [fixed](bugs/release-without-disk-read-back.md). |
 | A fetch whose own read hangs never ends. | Each read of a directory or bucket has a timeout. |
@@ -32,6 +33,7 @@ Independent, model-run tests suspected these in 0.4.0 and in the first fixes. Th
 | lead | state |
 | --- | --- |
 | A liar can fill the bucket. | No replica can prevent it: the liar writes with its own key, directly to the store, and replicas must not be able to delete. It needs a quota for each key in the store. Its objects are never read. |
+| A cancelled learner is remembered only in memory until it asks for its release. | If it is down meanwhile and the voters restart, they release it without a read-back. A loss also needs unnoticed damage of the same entries on all of them. Reading back after every cancellation would close that, at up to 40 minutes for 500 GB each; it was not tried. |
 | A stalled `PutObject` holds one of three threads for up to 10 minutes. | `HttpURLConnection` has no timeout for writes. A shorter limit on the call would fail uploads on thin links. The next voter uploads the range meanwhile. |
 | `GetBalancePart` and `GetSecondFilters` for a hash read up to 336 KB, and are charged 32 bytes. | Only a member can ask, with 8 requests at a time. |
 | After a restart, the repair of a divergence can quarantine the whole history, and so needs twice the disk. | Nothing is lost. It needs proofs from peers below the frontier's peaks, and was not tried. |

@@ -9,6 +9,8 @@ Independent, model-run tests suspected these. Those that were bugs have a file i
 | One damaged block in the longest disk's last segment hides its logged entries. | Each entry now comes from any log or block. `DamagedSourceRecoveryTest` damages every file of a lone disk, and loses none. |
 | `recover` rejects a disk whose only snapshot has a flipped bit. | The same test covers it. |
 | In a second recovery, a receipt of the first network lowers the proved size, or is named as a fork. | Such a receipt adds no claim, and the first recovery's prefix counts as proved. |
+| A second recovery needs all entries of the first. | That loses nothing: [it stops](bugs/second-recovery-ignores-later-entries.md), and names the directory that has them. |
+| `status --wait` succeeds while a recovery has every bank suspended. | It judges the replicas, which accept the commands that must precede `recover resume`. |
 | `prepare` ignores the profile's state file and pins. | [It asks their voters](bugs/sign-misses-live-network.md). |
 | A topology entry of the old network passes as one of the new. | `Issuer` and `TopologyChange` accept only positions from the recovery on. |
 | A recovered network is admitted to its former store. | [`owner` names the network](bugs/two-networks-share-a-store.md). |
