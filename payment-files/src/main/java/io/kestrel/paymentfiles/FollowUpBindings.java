@@ -126,12 +126,7 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
               .formatted(StringUtils.substringBeforeLast(detail, "; ")));
     }
     if (!SubmissionWindow.isFinal(outcome)) {
-      // The detail of an unknown outcome advises the caller of a cancellation.
-      throw new CommandFailure(
-          outcome instanceof Outcome.Unknown
-              ? "the entry that binds this transaction to its original has no receipt, so this run"
-                  + " did not send it; submit the message again"
-              : InstructionResult.describePending(outcome));
+      throw new CommandFailure(InstructionResult.describePending(outcome));
     }
     // The outcome has the first binding of the alternate ID, which may be another transaction's.
     return outcome instanceof Outcome.Saved(TransferReceipt receipt)
