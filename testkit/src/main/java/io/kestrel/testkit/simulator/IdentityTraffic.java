@@ -400,7 +400,7 @@ public final class IdentityTraffic {
         position,
         correction,
         first,
-        duplicate);
+        String.valueOf(duplicate));
   }
 
   /** Every cancellation has the digest of the payment's unedited amount. */
