@@ -8,6 +8,6 @@
 
 **Fix.** A voter reports the entries that it has yet to read back since the latest retirement, from the moment that it executes it. `status`, the dashboard and `kestrel_unverified_entries` show them.
 
-**Cost.** After a retirement, `status --wait` takes as long as the read-back: over 40 minutes for 500 GB, by calculation.
+**Cost.** After a retirement, `status --wait` takes as long as the read-back: over 40 minutes for 500 GB, by calculation. So it does after the upgrade of a network with an earlier retirement, whose disks have no evidence of a read-back. Exempting that case was rejected, since its retired disks may still be waiting for their wipe.
 
 **Test.** `DiskReadBackTest.statusReleasesARetiredRegionOnlyAfterTheRepair` with its mutation, and `RegionStatusTest`.
