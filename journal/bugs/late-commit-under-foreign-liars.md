@@ -26,6 +26,8 @@
 **Cost.** Once a replica has seen a deadline, it keeps a connection to every foreign voter, with a query and an answer every 5 s. A network's first request with a deadline within 15 s waits for a handshake and a round trip.
 If a region has been down since before that, and another's clocks are fast, requests in the last 15 s before a deadline wait and fail. So do they at a home whose voters reach f + 1 voters of too few regions for a minute.
 
+**The first version crashed** a learner that was cut off from its voters, at any query: it took the median of no clocks. An independent, model-run reading found that.
+
 **What remains.** A liar still delays the expiry of a reservation by up to 12 s. The bound of 15 s assumes that a quorum of the liar's region has agreeing clocks, and has compared them since its last outage.
 
 **Tests.** `LateRequestTest`: eight cases under lying leaders fail without the readings. Others require that timely commits succeed under the same liars, and that skewed clocks cost no view.

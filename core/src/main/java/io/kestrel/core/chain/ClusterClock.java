@@ -130,6 +130,9 @@ public final class ClusterClock {
       Configuration configuration, IntUnaryOperator minAgreeingCount) {
     long[] clocks = listSortedClocks(configuration);
     int clockCount = clocks.length;
+    if (clockCount == 0) {
+      return OptionalLong.empty();
+    }
     long median = clocks[clockCount / 2];
     int agreeingCount = 0;
     for (int index = 0; index < clockCount; index++) {

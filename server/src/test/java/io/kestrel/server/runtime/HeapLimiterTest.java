@@ -21,6 +21,7 @@ class HeapLimiterTest {
   private static final int LIVE_ARRAY_COUNT = 96;
 
   private static final int TOTAL_ARRAY_COUNT = 3_000;
+  private static final long DEFAULT_LIMIT_BYTES = 320L << 20;
 
   /** The peak may exceed the limit by 96 MiB, since one young collection promotes up to 72. */
   @ParameterizedTest
@@ -44,7 +45,12 @@ class HeapLimiterTest {
 
   /** Promotes garbage, and prints the old generation's peak. Waits for each due collection. */
   public static void main(String[] arguments) {
-    HeapLimiter.install(Long.parseLong(arguments[0]));
+    long limitBytes = Long.parseLong(arguments[0]);
+    if (limitBytes == DEFAULT_LIMIT_BYTES) {
+      HeapLimiter.install();
+    } else {
+      HeapLimiter.install(limitBytes);
+    }
     MemoryPoolMXBean oldGeneration =
         ManagementFactory.getMemoryPoolMXBeans().stream()
             .filter(pool -> pool.getName().contains("Old"))

@@ -2,10 +2,15 @@ package io.kestrel.testkit.simulator;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.merge.RegionClocks;
+import io.kestrel.protocol.codec.ByteWriter;
+import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.genesis.Rules;
@@ -323,6 +328,26 @@ class LateRequestTest {
     backdateOtherRegions(3, 4_000);
 
     assertCommitsAroundDeadlinesReplaceNoLeader();
+  }
+
+  /** A replica that is no voter has no clock of its own among the voters'. */
+  @Test
+  void learnerThatIsCutOffFromItsVotersAnswersAQueryOfItsClock()
+      throws ReflectiveOperationException {
+    startNetwork(0);
+    var _ = simulation.getOperator().addMember(homeId);
+    SimulatedReplica learner = simulation.getReplicas(homeId).getLast();
+    ChainStore chains = (ChainStore) ReviewScenario.readField(learner.getReplica(), "state", "chains");
+    simulation.runUntil("the learner's chain", () -> chains.findOwnChain() != null, TIMEOUT);
+    var _ = simulation.getLinks().cutLinks((from, to) -> from.equals(learner.getHost()) || to.equals(learner.getHost()));
+    simulation.runFor(Duration.ofSeconds(3));
+    PublicKey foreignVoter = simulation.getReplicas(1).getFirst().getMember().identityKey();
+    byte[] query = new ByteWriter().writeBoolean(true).writeLong(0).writeLong(0).toByteArray();
+    RegionClocks clocks =
+        (RegionClocks) ReviewScenario.readField(learner.getReplica(), "ordering", "regionClocks");
+
+    assertThat(simulation.getVoters(homeId)).doesNotContain(learner);
+    assertThatCode(() -> clocks.onMessage(foreignVoter, query)).doesNotThrowAnyException();
   }
 
   private void backdateOtherRegions(int endClusterId, long lagMillis)
