@@ -337,9 +337,13 @@ class LateRequestTest {
     startNetwork(0);
     var _ = simulation.getOperator().addMember(homeId);
     SimulatedReplica learner = simulation.getReplicas(homeId).getLast();
-    ChainStore chains = (ChainStore) ReviewScenario.readField(learner.getReplica(), "state", "chains");
+    ChainStore chains =
+        (ChainStore) ReviewScenario.readField(learner.getReplica(), "state", "chains");
     simulation.runUntil("the learner's chain", () -> chains.findOwnChain() != null, TIMEOUT);
-    var _ = simulation.getLinks().cutLinks((from, to) -> from.equals(learner.getHost()) || to.equals(learner.getHost()));
+    var _ =
+        simulation
+            .getLinks()
+            .cutLinks((from, to) -> from.equals(learner.getHost()) || to.equals(learner.getHost()));
     simulation.runFor(Duration.ofSeconds(3));
     PublicKey foreignVoter = simulation.getReplicas(1).getFirst().getMember().identityKey();
     byte[] query = new ByteWriter().writeBoolean(true).writeLong(0).writeLong(0).toByteArray();
