@@ -113,6 +113,25 @@ class FreshnessTest extends ScriptedTestBase {
   }
 
   @Test
+  void waitsFourSecondsForAHomeThatExecutesNothing() {
+    BankClient bank = openActiveBank();
+    long executedMillis = scheduler.getWallClockMillis() + Duration.ofHours(1).toMillis();
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      stateProgress(voter, 1, /* isDrained= */ false);
+      voter.filterOutput(
+          frame ->
+              frame.hasState()
+                  ? frame.toBuilder()
+                      .setState(frame.getState().toBuilder().setExecutedTimeMillis(executedMillis))
+                      .build()
+                  : frame);
+    }
+
+    assertThat(await(bank.getLedgerHead(), Duration.ofMillis(4_200)).freshness().isStale())
+        .isTrue();
+  }
+
+  @Test
   void rejectsAStatementOnAnotherNonce() {
     BankClient bank = openActiveBank();
     for (ScriptedReplica voter : getHome().getVoters()) {

@@ -41,7 +41,7 @@ public final class FreshnessCheck {
   /** The timeout while the home executes new batches, and so is slow but has no outage. */
   private static final long EXECUTING_TIMEOUT_NANOS = 3 * CONFIRMATION_TIMEOUT_NANOS;
 
-  private static final long MAX_EXECUTION_AGE_MILLIS = 2_000;
+  private static final long MAX_EXECUTION_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** A balance costs more the older its checkpoint is. Slow rounds still end this often. */
   private static final long MAX_HEAD_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
@@ -209,15 +209,6 @@ public final class FreshnessCheck {
     return session != null && session.isUnavailable();
   }
 
-  /** This machine's clock affects only how long a read waits. */
-  private boolean isHomeExecuting() {
-    ClusterSession home = findConfirmingSession();
-    return home != null
-        && scheduler.getWallClockMillis()
-                - home.computeLowerBound(ReplicaState::getExecutedTimeMillis)
-            < MAX_EXECUTION_AGE_MILLIS;
-  }
-
   private final class Round {
     private final long startNanos = scheduler.getMonotonicNanos();
     private final long startMillis = scheduler.getWallClockMillis();
@@ -230,6 +221,10 @@ public final class FreshnessCheck {
 
     /** The time of the steps in which voters were connected. A late timer adds nothing. */
     private long waitedNanos;
+
+    // The home's latest executed time, and the value of waitedNanos when it advanced.
+    private long executedMillis;
+    private long executionNanos;
 
     // The largest ledger of a receipt that the state's store lacks, or why that is not known.
     private long unsavedSize;
@@ -263,6 +258,7 @@ public final class FreshnessCheck {
         // The home may connect or return first, or explain that it does not know the principal.
         pollProgress();
       } else if (!hasTimedOut() && !isQuorumLost()) {
+        recordExecution();
         waitedNanos += stepNanos;
         pollProgress();
       } else if (!isPollingPrefix) {
@@ -284,9 +280,19 @@ public final class FreshnessCheck {
       }
     }
 
+    private void recordExecution() {
+      ClusterSession home = findConfirmingSession();
+      long timeMillis =
+          home == null ? 0 : home.computeLowerBound(ReplicaState::getExecutedTimeMillis);
+      if (timeMillis > executedMillis) {
+        executedMillis = timeMillis;
+        executionNanos = waitedNanos;
+      }
+    }
+
     private boolean hasTimedOut() {
       return waitedNanos >= EXECUTING_TIMEOUT_NANOS
-          || (waitedNanos >= CONFIRMATION_TIMEOUT_NANOS && !isHomeExecuting());
+          || (waitedNanos >= CONFIRMATION_TIMEOUT_NANOS && waitedNanos - executionNanos >= MAX_EXECUTION_PAUSE_NANOS);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
