@@ -292,7 +292,8 @@ public final class FreshnessCheck {
 
     private boolean hasTimedOut() {
       return waitedNanos >= EXECUTING_TIMEOUT_NANOS
-          || (waitedNanos >= CONFIRMATION_TIMEOUT_NANOS && waitedNanos - executionNanos >= MAX_EXECUTION_PAUSE_NANOS);
+          || (waitedNanos >= CONFIRMATION_TIMEOUT_NANOS
+              && waitedNanos - executionNanos >= MAX_EXECUTION_PAUSE_NANOS);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
