@@ -23,7 +23,7 @@ interface Link {
  */
 export class AddedIds {
   private readonly earlierLinks = new Map<string, Link>();
-  private readonly addedIdsByVoidId = new Map<string, string[]>();
+  private readonly idsByVoidId = new Map<string, string[]>();
   private readonly writes = new Batcher((lines: string[]) => this.appendLines(lines));
 
   constructor(
@@ -47,9 +47,10 @@ export class AddedIds {
         });
       }
     }
-    for (const [id, { firstId, isKept }] of this.earlierLinks) {
-      if (!isKept) {
-        this.addedIdsByVoidId.set(firstId, [...(this.addedIdsByVoidId.get(firstId) ?? []), id]);
+    for (const [id, { firstId, firstAlternateId, isKept }] of this.earlierLinks) {
+      for (const voidId of isKept ? [] : [firstId, firstAlternateId]) {
+        const ids = this.idsByVoidId.get(voidId) ?? [];
+        this.idsByVoidId.set(voidId, [...new Set([...ids, id, firstId, firstAlternateId])]);
       }
     }
   }
@@ -87,7 +88,7 @@ export class AddedIds {
   listRepeatedLinks(item: Item): Item[] {
     const keys = listKeys(item);
     return [...new Set(keys.map((key) => this.earlierLinks.get(key)?.firstId ?? key))]
-      .flatMap((firstId) => this.addedIdsByVoidId.get(firstId) ?? [])
+      .flatMap((firstId) => this.idsByVoidId.get(firstId) ?? [])
       .filter((id) => !keys.includes(id))
       .map((id) => this.createCancellation(id, keys.at(-1)!));
   }
@@ -95,7 +96,7 @@ export class AddedIds {
   private createCancellation(id: string, alternateId: string): Item {
     return {
       ...createItem({ ...NO_CONTENT, id, alternateId, confirmNew: true }, Kind.Cancellation),
-      hasDerivedId: !this.earlierLinks.get(id)!.isUetr,
+      hasDerivedId: !this.earlierLinks.get(id)?.isUetr,
     };
   }
 

@@ -109,6 +109,23 @@ for (const ids of [
   });
 }
 
+for (const isAddedFirst of [false, true]) {
+  test(`pays a void payment once by its alternate and added IDs, isAddedFirst=${isAddedFirst}`, async () => {
+    const added = "0c".repeat(16);
+    assert.equal(await submitPayment(first, { alternateId: second }), "saved 0");
+    assert.equal(await submitPayment(first, { alternateId: added }), "saved 0");
+    await client.close();
+    region.ledger.clear();
+    client = region.openRecoveredClient();
+
+    for (const id of isAddedFirst ? [added, second] : [second, added]) {
+      assert.equal(await submitPayment(id), "saved 0");
+    }
+
+    assert.equal(region.paymentCount, 2);
+  });
+}
+
 test("restores the void added IDs of one payment in the ledger", async () => {
   const addedIds = [second, "0c".repeat(16)];
   assert.equal(await submitPayment(first), "saved 0");

@@ -607,6 +607,20 @@ class Iso20022Test {
   }
 
   @Test
+  void answerUnderABranchHoldsNoOtherBanksEqualTxId() throws IOException {
+    String payment =
+        addTransactionId(createMessage("pacs008", UUID.randomUUID()), "BRANCH").replaceAll("<UETR>.*", "");
+    String answer =
+        createMessage("pacs002", UUID.randomUUID()).replaceAll("<OrgnlTxId>.*", "<OrgnlTxId>BRANCH</OrgnlTxId>");
+    assertFile(3, payment.replace("AAAADEF0", "CCCCDEF0500"), 0, "ACSP", "--reserve-for=1h");
+    assertFile(2, answer.replace("AAAADEF0", "CCCCDEF0500"), 0, "ACSC");
+    network.executeCommand(List.of(createEntry(4, "JJJJDEF1", 400L)));
+    assertFile(1, payment, 0, "ACSP", "--reserve-for=1h");
+
+    assertFile(2, answer.replace("<MsgId>", "<MsgId>NEW-"), 0, "ACSC");
+  }
+
+  @Test
   void referenceThatNamesNoCreditConfirmsNoIdentifier() throws IOException {
     UUID uetr = UUID.randomUUID();
     String conflict = addTransactionId(createMessage("pacs008", uetr), "FOREIGN");

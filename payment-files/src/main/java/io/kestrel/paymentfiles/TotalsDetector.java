@@ -123,7 +123,15 @@ final class TotalsDetector {
    */
   private record Features(boolean hasLabel, boolean isIrregular) {}
 
+  /** A labelled payment, and its currency's sum at which the rows below it have its amount. */
+  private record Heading(Payment payment, BigDecimal endTotal) {}
+
   private final CsvHeader header;
+  private final Map<String, Heading> headingsByCurrency = new HashMap<>();
+
+  /** The first labelled payment that has the sum of rows directly below it, or null. */
+  private @Nullable Payment leadingTotal;
+
   private final Map<String, Sum> sumsByCurrency = new HashMap<>();
   private Sum overallSum = Sum.EMPTY;
   private final BitSet alwaysFilledColumns = new BitSet();
@@ -147,13 +155,20 @@ final class TotalsDetector {
             amount, amount.compareTo(overallSum.total) == 0 ? overallSum : currencySum, features);
     sumsByCurrency.put(currency, currencySum.addPayment(payment));
     overallSum = overallSum.addPayment(payment);
+    BigDecimal total = currencySum.total.add(amount);
+    Heading heading = headingsByCurrency.get(currency);
+    if (leadingTotal == null && heading != null && heading.endTotal.compareTo(total) == 0) {
+      leadingTotal = heading.payment;
+    }
+    if (payment.mentionsLabel()) {
+      headingsByCurrency.put(currency, new Heading(payment, total.add(amount)));
+    }
     return verdict;
   }
 
-  /** Returns the payments that have the sum of all others, or of the others of their currency. */
+  /** Returns the payments that have the sum of all others, of their currency's, or of those below a label. */
   List<Payment> listSumsOfOthers() {
-    return Stream.concat(Stream.of(overallSum), sumsByCurrency.values().stream())
-        .flatMap(sum -> Stream.ofNullable(sum.findSumOfOthers()))
+    return Stream.concat(Stream.ofNullable(leadingTotal), Stream.concat(Stream.of(overallSum), sumsByCurrency.values().stream()).flatMap(sum -> Stream.ofNullable(sum.findSumOfOthers())))
         .distinct()
         .toList();
   }

@@ -302,6 +302,8 @@ class CsvReaderTest {
         "name,from,to,amount,currency/Al,1,3,5,EUR/Total EUR,1,3,5,EUR/",
         "name,from,to,amount,currency/Total,1,3,5,EUR/Al,1,3,5,EUR/",
         "name,from,to,amount,currency/Total,1,3,30,EUR/Al,1,3,10,EUR/Bo,1,3,20,EUR/",
+        "name,from,to,amount,currency/Total,1,3,11,EUR/Al,1,3,5,EUR/Bo,1,3,6,EUR/Total,1,3,11,EUR/",
+        "name,from,to,amount,currency/Subtotal,1,3,11,EUR/Al,1,3,5,EUR/Bo,1,3,6,EUR/Subtotal,1,3,3,EUR/Cy,1,3,3,EUR/",
         "from,to,amount,currency/1,3,10,EUR/1,3,10,EUR/1,3,10,EUR/1,3,30,EUR/",
         "name,from,to,amount,currency/Al,1,3,5,EUR/Bo,1,3,5,EUR/Cy,1,3,5,EUR/Razem,1,3,15,EUR/Di,1,3,5,EUR/",
         "name,from,to,amount,currency/Al,1,3,51,EUR/Bo,1,3,62,EUR/Cy,1,3,73,EUR/Razem,1,3,135,EUR/",

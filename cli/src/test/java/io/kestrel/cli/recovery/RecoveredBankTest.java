@@ -5,6 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.SoftHsmToken;
 import io.kestrel.cli.training.EmbeddedNetwork;
+import io.kestrel.client.ClientSettings;
+import io.kestrel.client.Outcome;
+import io.kestrel.client.RegionConnection;
+import io.kestrel.command.profile.ClientProfile;
+import io.kestrel.protocol.transfer.Action;
+import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.receipt.ReceiptFile;
 import io.kestrel.server.local.Polling;
@@ -62,6 +68,7 @@ class RecoveredBankTest {
       assertSuccess(submitPayment(old, "--tx-id=KEPT", "--id=" + new UUID(1, 4)));
       assertSuccess(submitAsResender(old, "resender", "--tx-id=R1"));
       assertSuccess(submitAsResender(old, "resender", "--id=" + new UUID(4, 2)));
+      recordBinding(old, new UUID(6, 1));
       long size = settleGroup(old, "kept");
       assertThat(
               Polling.waitUntil(
@@ -95,6 +102,7 @@ class RecoveredBankTest {
         assertSuccess(submitPayment(old, "--tx-id=V" + number));
         assertSuccess(submitPayment(old, "--tx-id=V" + number, "--id=" + new UUID(5, number)));
       }
+      recordBinding(old, new UUID(6, 2));
       settleGroup(old, "lost");
       assertSuccess(runAs(old, "other", "bank", "migrate", "--uetr-only"));
       assertSuccess(runAs(old, "sdk", "bank", "migrate", "--uetr-only"));
@@ -189,6 +197,28 @@ class RecoveredBankTest {
     assertSuccess(submitFromAccount(next, "third", 1, "--id=" + new UUID(5, 3)));
 
     assertThat(readPayeeBalance()).isEqualTo(balanceBefore);
+  }
+
+  @Test
+  void restoresNoKeyOfACancellationWithAReference() {
+    assertSuccess(runAs(next, "resender", "bank", "migrate"));
+
+    assertThat(runAs(next, "resender", "transfer", "get", "--id=" + new UUID(6, 2)).output())
+        .contains("Not recorded");
+  }
+
+  /** Records a cancellation like those that bind the follow-ups of one payment. */
+  private static void recordBinding(EmbeddedNetwork network, UUID key) throws IOException {
+    ClientProfile profile = ClientProfile.read(network.getFile("resender.toml"));
+    Transfer binding =
+        new Transfer(key, 0, 0, 0, Transfer.NO_CURRENCY, new byte[] {'1'})
+            .withAction(Action.CANCELLATION)
+            .withAlternateId(new UUID(6, 0))
+            .withDerivedId(true);
+    try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT)) {
+      assertThat(connection.openBank(6, 0, profile.readSigner()).submit(binding).join())
+          .isInstanceOf(Outcome.Saved.class);
+    }
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
+import io.kestrel.protocol.transfer.TransferKind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -34,8 +35,8 @@ public final class AddedIdLinker {
   private final Executor workerExecutor;
   private final Map<TransferKey, AddedIdLog.Link> linksByKey;
 
-  /** The added keys of each void payment, by its first ID. */
-  private final Map<TransferKey, List<TransferKey>> addedKeysByVoidKey = new HashMap<>();
+  /** All keys of each void payment that a resend added to, by each key of its first entry. */
+  private final Map<TransferKey, List<TransferKey>> keysByVoidKey = new HashMap<>();
 
   public AddedIdLinker(@Nullable AddedIdLog log, Executor workerExecutor) {
     this.log = log;
@@ -48,10 +49,11 @@ public final class AddedIdLinker {
     linksByKey.forEach(
         (key, link) -> {
           if (link.firstPosition() == Entry.NO_POSITION) {
-            addedKeysByVoidKey
-                .computeIfAbsent(
-                    TransferKey.create(key.bankId(), link.firstId()), ignored -> new ArrayList<>())
-                .add(key);
+            TransferKey firstKey = TransferKey.create(key.bankId(), link.firstId());
+            TransferKey alternateKey = TransferKey.create(key.bankId(), link.firstAlternateId());
+            for (TransferKey voidKey : List.of(firstKey, alternateKey)) {
+              keysByVoidKey.computeIfAbsent(voidKey, ignored -> new ArrayList<>()).addAll(List.of(key, firstKey, alternateKey));
+            }
           }
         });
   }
@@ -74,8 +76,9 @@ public final class AddedIdLinker {
   }
 
   private Transfer createCancellation(TransferKey addedKey, UUID paymentId) {
+    AddedIdLog.Link link = linksByKey.get(addedKey);
     return Transfer.createCancellation(new UUID(addedKey.idHigh(), addedKey.idLow()), paymentId)
-        .withDerivedId(!requireNonNull(linksByKey.get(addedKey)).isUetr());
+        .withDerivedId(link == null || !link.isUetr());
   }
 
   /** Passes {@code submit} each lost link of the transfer, and then the transfer itself. */
@@ -84,7 +87,9 @@ public final class AddedIdLinker {
       Transfer transfer,
       KeyPolicy keyPolicy,
       BiFunction<Transfer, KeyPolicy, CompletableFuture<Outcome>> submit) {
-    if (log == null || (transfer.alternateId() == null && linksByKey.isEmpty())) {
+    // A cancellation with a reference is a record, such as a follow-up's binding, and no payment.
+    boolean isRecord = transfer.getKind() == TransferKind.CANCELLATION && transfer.reference().length > 0;
+    if (log == null || isRecord || (transfer.alternateId() == null && linksByKey.isEmpty())) {
       return submit.apply(transfer, keyPolicy);
     }
     List<UUID> ids =
@@ -94,7 +99,7 @@ public final class AddedIdLinker {
     CompletableFuture<Outcome> result =
         submitAfterLinks(
             listLinks(bankId, transfer, ids), submit, () -> submit.apply(transfer, keyPolicy));
-    if (!addedKeysByVoidKey.isEmpty()) {
+    if (!keysByVoidKey.isEmpty()) {
       result = result.thenCompose(outcome -> restoreAddedKeys(bankId, ids, outcome, submit));
     }
     return ids.size() == 1
@@ -103,7 +108,7 @@ public final class AddedIdLinker {
   }
 
   /**
-   * Once a void payment is recorded again, so are its added IDs, for the bank's other machines. The
+   * Once a void payment is recorded again, so are its other IDs, for the bank's other machines. The
    * payment is saved whether or not they are.
    */
   private CompletableFuture<Outcome> restoreAddedKeys(
@@ -120,9 +125,10 @@ public final class AddedIdLinker {
             .distinct()
             .flatMap(
                 id ->
-                    addedKeysByVoidKey
+                    keysByVoidKey
                         .getOrDefault(TransferKey.create(bankId, id), List.of())
                         .stream())
+            .distinct()
             .filter(key -> !ids.contains(new UUID(key.idHigh(), key.idLow())))
             .map(key -> createCancellation(key, ids.get(ids.size() - 1)))
             .toList();
