@@ -609,9 +609,11 @@ class Iso20022Test {
   @Test
   void answerUnderABranchHoldsNoOtherBanksEqualTxId() throws IOException {
     String payment =
-        addTransactionId(createMessage("pacs008", UUID.randomUUID()), "BRANCH").replaceAll("<UETR>.*", "");
+        addTransactionId(createMessage("pacs008", UUID.randomUUID()), "BRANCH")
+            .replaceAll("<UETR>.*", "");
     String answer =
-        createMessage("pacs002", UUID.randomUUID()).replaceAll("<OrgnlTxId>.*", "<OrgnlTxId>BRANCH</OrgnlTxId>");
+        createMessage("pacs002", UUID.randomUUID())
+            .replaceAll("<OrgnlTxId>.*", "<OrgnlTxId>BRANCH</OrgnlTxId>");
     assertFile(3, payment.replace("AAAADEF0", "CCCCDEF0500"), 0, "ACSP", "--reserve-for=1h");
     assertFile(2, answer.replace("AAAADEF0", "CCCCDEF0500"), 0, "ACSC");
     network.executeCommand(List.of(createEntry(4, "JJJJDEF1", 400L)));

@@ -166,9 +166,15 @@ final class TotalsDetector {
     return verdict;
   }
 
-  /** Returns the payments that have the sum of all others, of their currency's, or of those below a label. */
+  /**
+   * Returns the payments that have the sum of all others, of their currency's, or of those below a
+   * label.
+   */
   List<Payment> listSumsOfOthers() {
-    return Stream.concat(Stream.ofNullable(leadingTotal), Stream.concat(Stream.of(overallSum), sumsByCurrency.values().stream()).flatMap(sum -> Stream.ofNullable(sum.findSumOfOthers())))
+    return Stream.concat(
+            Stream.ofNullable(leadingTotal),
+            Stream.concat(Stream.of(overallSum), sumsByCurrency.values().stream())
+                .flatMap(sum -> Stream.ofNullable(sum.findSumOfOthers())))
         .distinct()
         .toList();
   }

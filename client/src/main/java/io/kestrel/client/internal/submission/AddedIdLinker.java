@@ -52,7 +52,9 @@ public final class AddedIdLinker {
             TransferKey firstKey = TransferKey.create(key.bankId(), link.firstId());
             TransferKey alternateKey = TransferKey.create(key.bankId(), link.firstAlternateId());
             for (TransferKey voidKey : List.of(firstKey, alternateKey)) {
-              keysByVoidKey.computeIfAbsent(voidKey, ignored -> new ArrayList<>()).addAll(List.of(key, firstKey, alternateKey));
+              keysByVoidKey
+                  .computeIfAbsent(voidKey, ignored -> new ArrayList<>())
+                  .addAll(List.of(key, firstKey, alternateKey));
             }
           }
         });
@@ -88,7 +90,8 @@ public final class AddedIdLinker {
       KeyPolicy keyPolicy,
       BiFunction<Transfer, KeyPolicy, CompletableFuture<Outcome>> submit) {
     // A cancellation with a reference is a record, such as a follow-up's binding, and no payment.
-    boolean isRecord = transfer.getKind() == TransferKind.CANCELLATION && transfer.reference().length > 0;
+    boolean isRecord =
+        transfer.getKind() == TransferKind.CANCELLATION && transfer.reference().length > 0;
     if (log == null || isRecord || (transfer.alternateId() == null && linksByKey.isEmpty())) {
       return submit.apply(transfer, keyPolicy);
     }
@@ -125,9 +128,7 @@ public final class AddedIdLinker {
             .distinct()
             .flatMap(
                 id ->
-                    keysByVoidKey
-                        .getOrDefault(TransferKey.create(bankId, id), List.of())
-                        .stream())
+                    keysByVoidKey.getOrDefault(TransferKey.create(bankId, id), List.of()).stream())
             .distinct()
             .filter(key -> !ids.contains(new UUID(key.idHigh(), key.idLow())))
             .map(key -> createCancellation(key, ids.get(ids.size() - 1)))
