@@ -15,7 +15,7 @@ An independent, model-run test of that fix found that it rejected the repeats of
 **Third fix.** A round sum was still paid, and so was a total above its payments, as an independent, model-run test of the clients showed. That test also got an error for a true total whose label was in an account's column; such a label is no account now. A row with the exact sum of all other rows, or of its currency's, now stops the file at any position and with any cells.
 A subtotal of three or more rows counts however round it is. So does a last row that lacks only the first or the last amount, as after an insertion outside a formula's range, or that is within 10% of the sum of ten or more rows.
 
-An independent, model-run test of that fix paid a `Subtotal` above each group, and a `Total` at both ends. A labelled row with the sum of the rows directly below it now counts too.
+An independent, model-run test of that fix paid a `Subtotal` above each group, and a `Total` at both ends. A labelled row with the sum of the rows directly below it now counts too. For these rules the label must fill its cell, apart from the currency: a first version refused equal payments to Soma Das.
 
 **Cost.** A payment that resembles a total needs `--control-total`, as the third row of 5, 5 and 10 does.
 

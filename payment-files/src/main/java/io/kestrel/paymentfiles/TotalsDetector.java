@@ -30,8 +30,11 @@ final class TotalsDetector {
   }
 
   record Payment(Instruction row, List<String> cells, BigDecimal amount) {
-    boolean mentionsLabel() {
-      return cells.stream().anyMatch(cell -> POSSIBLE_LABEL.matcher(cell).find());
+    /** Only the currency may accompany the label, since a name such as Soma Das contains one. */
+    boolean isLabelled() {
+      return cells.stream()
+          .map(cell -> CsvHeader.stripSpace(cell.replace(row.transfer().currency(), "")))
+          .anyMatch(cell -> LABEL.matcher(cell).matches());
     }
   }
 
@@ -76,7 +79,7 @@ final class TotalsDetector {
           amount,
           largestPayment == null
                   || amount.compareTo(largestPayment.amount) > 0
-                  || (rowCount == 1 && amount.compareTo(total) == 0 && payment.mentionsLabel())
+                  || (rowCount == 1 && amount.compareTo(total) == 0 && payment.isLabelled())
               ? payment
               : largestPayment);
     }
@@ -92,7 +95,7 @@ final class TotalsDetector {
       // Without a label, two equal amounts are an ordinary file, and so are 100, 200 and 300.
       boolean isOrdinary =
           rowCount == 2 || (rowCount == 3 && hasDivisorCount(6) && !hasDivisorCount(7));
-      return isOrdinary && !largestPayment.mentionsLabel() ? null : largestPayment;
+      return isOrdinary && !largestPayment.isLabelled() ? null : largestPayment;
     }
 
     /** A formula's range misses a row that was inserted at either of its ends. */
@@ -160,7 +163,7 @@ final class TotalsDetector {
     if (leadingTotal == null && heading != null && heading.endTotal.compareTo(total) == 0) {
       leadingTotal = heading.payment;
     }
-    if (payment.mentionsLabel()) {
+    if (payment.isLabelled()) {
       headingsByCurrency.put(currency, new Heading(payment, total.add(amount)));
     }
     return verdict;

@@ -323,6 +323,7 @@ class CsvReaderTest {
       strings = {
         "id,from,to,amount,currency/A1,1,3,5,EUR/A2,1,3,5,EUR/RENT,1,3,5,EUR/",
         "name,from,to,amount,currency/Al,1,3,10,EUR/Bo,1,3,20,EUR/Cy,1,3,30,EUR/",
+        "name,from,to,amount,currency/Soma Das,1,3,5,EUR/Al,1,3,5,EUR/Bo,2,4,7,USD/",
         "name,from,to,amount,currency/Al,1,3,120,EUR/Bo,1,3,310,EUR/Total,1,3,900,EUR/",
         "id,from,to,amount,currency/A1,1,3,120,EUR/A2,1,3,310,EUR/RENT,1,3,900,EUR/",
         "name,from,to,amount,currency,note/Al,1,3,5,EUR,a/Bo,1,3,6,EUR,b/Cy,1,3,7,EUR,/"
