@@ -9,6 +9,7 @@ import io.kestrel.core.store.IdRows;
 import io.kestrel.core.store.IdStore;
 import io.kestrel.core.store.RunFilter;
 import io.kestrel.core.store.RunManifest;
+import io.kestrel.core.store.SecondFilter;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
@@ -99,20 +100,35 @@ class ArchivedFilterMatchTest extends ArchiveScenarioSteps {
       withExceptions = AssertionError.class)
   void newIdThatMatchesBothFiltersIsPaid() {
     store.setDown(true);
-    IdStore index = getLeader(FRANKFURT).getStorage().idIndex();
-    UUID id =
-        streamMatchingIds()
-            .filter(
-                candidate ->
-                    index.findPositions(List.of(TransferKey.create(BANK_ID, candidate)))[0]
-                        != TransferIdIndex.ABSENT)
-            .findFirst()
-            .orElseThrow();
+    UUID id = streamMatchingIds().findFirst().orElseThrow();
+    simulation.getVoters(FRANKFURT).forEach(voter -> addToSecondFilter(voter, id));
 
     var outcome = simulation.getBanks().submit(BANK_ID, oldReceipt.getTransfer().withId(id));
     simulation.runFor(TIME_TO_VOTE);
 
     assertThat(outcome).isCompletedWithValueMatching(Outcome.Saved.class::isInstance);
+  }
+
+  /** A search for an ID that matches both filters takes minutes, so this builds the match. */
+  private void addToSecondFilter(SimulatedReplica voter, UUID id) {
+    IdStore index = voter.getStorage().idIndex();
+    RunManifest manifest =
+        requireNonNull(
+            index.findManifest(simulation.getNewestLedger().getCertifiedRuns().runs().getFirst()));
+    RunManifest.Header header = manifest.getHeader();
+    long[] key = IdRows.encodeKeys(List.of(TransferKey.create(BANK_ID, id)));
+    int partition = manifest.findPartition(key, 0);
+    long offset = header.getFilterOffset(partition);
+    byte[] filter =
+        RunFilter.buildFilter(
+            SecondFilter.computeSalt(header), offset, header.getFilterBytes(partition), key, 1);
+    SecondFilter.verifyLines(header, offset, filter.length, filter);
+    Directory directory =
+        voter.getDisk().getRoot().openSubdirectory(DirectoryStorage.ID_INDEX_DIRECTORY);
+    String name = directory.listFiles(".second").stream().sorted().findFirst().orElseThrow();
+    try (DiskFile file = directory.openForWriting(name)) {
+      file.write(offset, filter, filter.length);
+    }
   }
 
   private void assertMatchingIdIsPaid() {
