@@ -20,7 +20,7 @@
 
 **Two remainders,** found by a model-run reading and reproduced in the simulator:
 
-- Two liars of a region of seven sent their reports in one batch. Neither was the last when the voters checked it, so the region became active without a quorum. The check now applies once at most f members have yet to report.
+- Two liars of a region of seven sent their reports in one batch. Neither was the last when the voters checked it, so the region became active without a quorum. Two concurrent reports did the same in a region of four. The check now applies to every report, and members that have yet to report count as live.
 - Half of the voters could not reach the pending region. They abstained under the others' leaders, and their own were replaced for omitting the report: five views in 10 s. A voter now drops such a report at a change of leader, and takes none of that region for 20 s.
   So it costs one view in 20 s, and an unrelated change of leader can delay an activation by as much. Voting is unchanged, so replicas of 0.4.0 are not affected.
 

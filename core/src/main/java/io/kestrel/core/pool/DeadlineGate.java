@@ -109,9 +109,11 @@ final class DeadlineGate {
   /**
    * Returns a function, for one pass over the pool, that gives the time since when a batch may hold
    * a request, or {@link Long#MAX_VALUE} if it may not.
+   *
+   * @param timestampMillis that of the batch, or of its parent if none is being built
    */
-  ToLongFunction<PendingRequest> createReleaseCheck(boolean following) {
-    Check check = new Check(following ? Role.MONITOR : Role.LEADER);
+  ToLongFunction<PendingRequest> createReleaseCheck(boolean following, long timestampMillis) {
+    Check check = new Check(following ? Role.MONITOR : Role.LEADER, timestampMillis);
     return pending -> {
       if (pending.getDeadlines().isEmpty()
           || (following ? isProposalDue(check, pending) : tryRelease(check, pending))) {
@@ -164,7 +166,7 @@ final class DeadlineGate {
       }
     }
     return () -> {
-      Check check = new Check(Role.VOTER);
+      Check check = new Check(Role.VOTER, chains.getChainTimeMillis());
       waiting.removeIf(proposed -> check.isReleased(proposed.deadlines(), proposed.arrivalNanos()));
       return waiting.isEmpty() || !ledger.getRules().hasDeadlineVotes();
     };
@@ -173,11 +175,13 @@ final class DeadlineGate {
   /** Samples the clocks at most once. */
   private final class Check {
     private final Role role;
+    private final long timestampMillis;
     private final long nowNanos = scheduler.getMonotonicNanos();
     private OptionalLong maxTimeMillis = OptionalLong.empty();
 
-    Check(Role role) {
+    Check(Role role, long timestampMillis) {
       this.role = role;
+      this.timestampMillis = timestampMillis;
     }
 
     boolean isReleased(RequestDeadlines deadlines, long arrivalNanos) {
@@ -196,7 +200,7 @@ final class DeadlineGate {
 
     /** After a step of the own clocks, execution fails a deadline until it has proved the lead. */
     private boolean isAwaitingLead(long deadlineMillis) {
-      return chains.getChainTimeMillis() - executor.getLeadMillis(chains.getOwnClusterId())
+      return timestampMillis - executor.getLeadMillis(chains.getOwnClusterId())
           > deadlineMillis;
     }
 

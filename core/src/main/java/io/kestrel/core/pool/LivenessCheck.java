@@ -138,7 +138,7 @@ public final class LivenessCheck {
   }
 
   /**
-   * The last report activates a pending cluster, and f liars can send theirs together at any time.
+   * The last report activates a pending cluster, and several can share a batch, at any time.
    * Members that have yet to report always count, so that they cannot divide the voters by
    * responding to some.
    */
@@ -154,15 +154,14 @@ public final class LivenessCheck {
                     isReportAwaited(member, author)
                         || directory.isResponsive(member.getIdentityKey()))
             .count();
-    int memberCount = cluster.getMembers().size();
-    int quorumSize = memberCount - Configuration.computeFaultTolerance(memberCount);
+    int quorumSize = computeQuorumSize(cluster);
     return liveCount >= quorumSize
         ? null
         : "pending region %s has responsiveMemberCount=%d, expected at least quorumSize=%d"
             .formatted(cluster.getName(), liveCount, quorumSize);
   }
 
-  /** Returns the pending cluster that a command of {@code scope} may activate, or null. */
+  /** Returns the pending cluster that a command of {@code scope} may activate without a live quorum, or null. */
   @Nullable ClusterState findActivatedCluster(Scope scope) {
     if (!(scope instanceof Scope.ReplicaScope author)) {
       return null;
@@ -173,8 +172,12 @@ public final class LivenessCheck {
     }
     long awaitedCount =
         cluster.getMembers().stream().filter(member -> isReportAwaited(member, author)).count();
-    int faultTolerance = Configuration.computeFaultTolerance(cluster.getMembers().size());
-    return awaitedCount <= Math.max(1, faultTolerance) ? cluster : null;
+    return awaitedCount < computeQuorumSize(cluster) ? cluster : null;
+  }
+
+  private static int computeQuorumSize(ClusterState pending) {
+    int memberCount = pending.getMembers().size();
+    return memberCount - Configuration.computeFaultTolerance(memberCount);
   }
 
   private static boolean isReportAwaited(MemberState member, Scope.ReplicaScope author) {

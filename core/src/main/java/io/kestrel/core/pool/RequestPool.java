@@ -316,7 +316,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     BankThrottle.Usage usage = new BankThrottle.Usage();
     ReadBudget.Selection reads = readBudget.startSelection();
     ToLongFunction<PendingRequest> deadlineRelease =
-        deadlineGate.createReleaseCheck(/* following= */ false);
+        deadlineGate.createReleaseCheck(/* following= */ false, timestampMillis);
     for (PendingRequest pending : table.getAll()) {
       if (usage.getTotalBytes() >= maxBytes
           || selected.size() == Payload.MAX_REQUEST_COUNT
@@ -354,7 +354,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
    */
   public long getOldestArrivalNanos() {
     boolean following = router.isFollowing();
-    ToLongFunction<PendingRequest> deadlineRelease = deadlineGate.createReleaseCheck(following);
+    ToLongFunction<PendingRequest> deadlineRelease = deadlineGate.createReleaseCheck(following, chains.getChainTimeMillis());
     long oldestNanos = Long.MAX_VALUE;
     for (PendingRequest pending : table.getAll()) {
       if (pending.arrivalNanos >= oldestNanos) {

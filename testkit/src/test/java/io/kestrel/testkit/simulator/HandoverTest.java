@@ -470,13 +470,14 @@ class HandoverTest extends MembershipScenario {
     assertThat(submitFreshReadyReport(member)).isEqualTo(ClusterStatus.ACTIVE);
   }
 
-  @Test
-  void lastReportsOfTwoLiarsInOneBatchActivateNoRegionWithoutAQuorum() {
+  @ParameterizedTest
+  @CsvSource({"4, 2", "7, 3"})
+  void lastReportsOfTwoMembersInOneBatchActivateNoRegionWithoutAQuorum(int memberCount, int killedCount) {
     startQuietNetwork(4);
-    var _ = simulation.getOperator().addRegion("nairobi", 7);
+    var _ = simulation.getOperator().addRegion("nairobi", memberCount);
     List<SimulatedReplica> members = simulation.getReplicas(1);
     var _ = withholdReadyReports(members.get(0), members.get(1));
-    members.subList(2, 5).forEach(SimulatedReplica::kill);
+    members.subList(2, 2 + killedCount).forEach(SimulatedReplica::kill);
     simulation.runFor(Duration.ofSeconds(3));
 
     assertThat(submitFreshReadyReport(members.get(0), members.get(1)))

@@ -141,6 +141,30 @@ class LateRequestTest {
     assertThat(simulation.getLog().getCount("leader_suspected")).isEqualTo(suspicionCount);
   }
 
+  /** The request outlives the step, so the batch that makes the step could hold it. */
+  @Test
+  void timelyCommitsStayOutOfTheBatchThatStepsAhead() {
+    startNetwork(0);
+    List<Transfer> commits = new ArrayList<>();
+    for (int count = 0; count < 40; count++) {
+      TransferReceipt reservation = createReservation(getTimeIn(60_000));
+      commits.add(reservation.getEntry().createCommit(reservation.getPosition(), createId(), 1));
+    }
+    FrameClient client =
+        new FrameClient(simulation, requireNonNull(simulation.findLeader(homeId)))
+            .authenticateBank(getHomeBankId());
+    long expiryMillis = getTimeIn(200_000).toEpochMilli();
+
+    simulation.getReplicas(homeId).forEach(voter -> voter.setClockOffsetMillis(120_000));
+    for (Transfer commit : commits) {
+      client.startCall(client.createSubmit(getHomeBankId(), expiryMillis, List.of(commit)));
+      simulation.runFor(Duration.ofMillis(15));
+    }
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(listResults(commits)).hasSameSizeAs(commits).containsOnly(ResultCode.OK);
+  }
+
   /** The outage is longer than the time that remains after it. */
   @ParameterizedTest
   @ValueSource(longs = {0, -8_000})
