@@ -200,8 +200,7 @@ final class DeadlineGate {
 
     /** After a step of the own clocks, execution fails a deadline until it has proved the lead. */
     private boolean isAwaitingLead(long deadlineMillis) {
-      return timestampMillis - executor.getLeadMillis(chains.getOwnClusterId())
-          > deadlineMillis;
+      return timestampMillis - executor.getLeadMillis(chains.getOwnClusterId()) > deadlineMillis;
     }
 
     boolean isBounded() {

@@ -161,7 +161,10 @@ public final class LivenessCheck {
             .formatted(cluster.getName(), liveCount, quorumSize);
   }
 
-  /** Returns the pending cluster that a command of {@code scope} may activate without a live quorum, or null. */
+  /**
+   * Returns the pending cluster that a command of {@code scope} may activate without a live quorum,
+   * or null.
+   */
   @Nullable ClusterState findActivatedCluster(Scope scope) {
     if (!(scope instanceof Scope.ReplicaScope author)) {
       return null;

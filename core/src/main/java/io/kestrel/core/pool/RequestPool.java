@@ -354,7 +354,8 @@ public final class RequestPool implements ChainListener, ExecutionListener {
    */
   public long getOldestArrivalNanos() {
     boolean following = router.isFollowing();
-    ToLongFunction<PendingRequest> deadlineRelease = deadlineGate.createReleaseCheck(following, chains.getChainTimeMillis());
+    ToLongFunction<PendingRequest> deadlineRelease =
+        deadlineGate.createReleaseCheck(following, chains.getChainTimeMillis());
     long oldestNanos = Long.MAX_VALUE;
     for (PendingRequest pending : table.getAll()) {
       if (pending.arrivalNanos >= oldestNanos) {

@@ -472,7 +472,8 @@ class HandoverTest extends MembershipScenario {
 
   @ParameterizedTest
   @CsvSource({"4, 2", "7, 3"})
-  void lastReportsOfTwoMembersInOneBatchActivateNoRegionWithoutAQuorum(int memberCount, int killedCount) {
+  void lastReportsOfTwoMembersInOneBatchActivateNoRegionWithoutAQuorum(
+      int memberCount, int killedCount) {
     startQuietNetwork(4);
     var _ = simulation.getOperator().addRegion("nairobi", memberCount);
     List<SimulatedReplica> members = simulation.getReplicas(1);
