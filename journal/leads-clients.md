@@ -48,5 +48,5 @@ Independent, model-run tests and reviews suspected these. Each verdict is by rea
 | lead | state |
 | --- | --- |
 | A cold gateway's reads took 6 to 9 s at 88,000 incoming legs a second. | Seen in one of six runs, and not repeated. |
-| An outside checker of clients' records has not passed its plan of bank moves. | Five runs on saturated cores missed its deadline for recovery. In the one that was traced, the checker's move into a region lost to that region's retirement, and it repeated the move against `wrong_region_state`. No run had idle cores. |
+| An outside checker of clients' records missed its deadline for recovery in its plan of bank moves. | Five runs on saturated cores missed its deadline for recovery. In the one that was traced, the checker's move into a region lost to that region's retirement, and it repeated the move against `wrong_region_state`. A later run passed, in which the move won that race. No run had idle cores. |
 | While the quorum needs a voter with remote ID runs, [new payments among old retries](bugs/resend-refuses-new-payments.md) can be refused. | `ReadBudgetTest` has the expected failure. The SDK could send retries in their own requests, but it knows only its own, and would reorder a bank's transfers. |
