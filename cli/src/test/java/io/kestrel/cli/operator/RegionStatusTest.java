@@ -26,22 +26,25 @@ class RegionStatusTest {
   @ParameterizedTest
   @CsvSource({"0, true", "1, false"})
   void regionIsHealthyOnlyOnceEveryVoterHasReadItsDiskBack(int entryCount, boolean isExpected) {
-    String format =
-        """
-        {"health": {"diagnosis": {"voting": true}},
-         "sync": {"history_complete": true, "unverified_entry_count": %d}}\
-        """;
     RegionStatus status =
         RegionStatus.summarize(
             "lagos",
             IntStream.rangeClosed(1, 4)
                 .mapToObj(
-                    number -> createReport(number, format.formatted(number == 4 ? entryCount : 0)))
+                    number -> createReport(number, formatReadBackStatus(number == 4 ? entryCount : 0)))
                 .toList());
 
     assertThat(status.isHealthy()).isEqualTo(isExpected);
     assertThat(status.voters().getLast().describeProblems().contains("keep the disks"))
         .isEqualTo(!isExpected);
+  }
+
+  private static String formatReadBackStatus(int unverifiedEntryCount) {
+    return """
+    {"health": {"diagnosis": {"voting": true}},
+     "sync": {"history_complete": true, "unverified_entry_count": %d}}\
+    """
+        .formatted(unverifiedEntryCount);
   }
 
   private static ReplicaReport createReport(int number, int unindexedEntryCount) {
