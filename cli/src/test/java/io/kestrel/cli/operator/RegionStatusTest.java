@@ -31,7 +31,8 @@ class RegionStatusTest {
             "lagos",
             IntStream.rangeClosed(1, 4)
                 .mapToObj(
-                    number -> createReport(number, formatReadBackStatus(number == 4 ? entryCount : 0)))
+                    number ->
+                        createReport(number, formatReadBackStatus(number == 4 ? entryCount : 0)))
                 .toList());
 
     assertThat(status.isHealthy()).isEqualTo(isExpected);
