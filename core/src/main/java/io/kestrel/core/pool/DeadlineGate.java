@@ -46,6 +46,9 @@ final class DeadlineGate {
   /** About 3 MB, and eight times one bank's quota of requests. */
   private static final int MAX_ANNOUNCEMENT_COUNT = 16_384;
 
+  /** Execution lets a smaller lead shorten a deadline in any case. */
+  private static final long MIN_STEP_MILLIS = 2_000;
+
   private final ChainStore chains;
   private final CutExecutor executor;
   private final Ledger ledger;
@@ -198,9 +201,14 @@ final class DeadlineGate {
               <= deadlineMillis;
     }
 
-    /** After a step of the own clocks, execution fails a deadline until it has proved the lead. */
+    /**
+     * After a step of the own clocks, execution fails a deadline until it has proved the lead. A
+     * deadline that has passed since the arrival is no reason to wait, or the next one would be.
+     */
     private boolean isAwaitingLead(long deadlineMillis) {
-      return timestampMillis - executor.getLeadMillis(chains.getOwnClusterId()) > deadlineMillis;
+      long latestMillis = timestampMillis - executor.getLeadMillis(chains.getOwnClusterId());
+      return latestMillis > deadlineMillis
+          && latestMillis - MIN_STEP_MILLIS > maxTimeMillis.getAsLong();
     }
 
     boolean isBounded() {
