@@ -1,7 +1,7 @@
 # Checks and open leads of 0.5.0
 
 Each fixed or open bug has its file in [bugs/](bugs). This page has what is left to check. The verdicts on earlier leads are in these files:
-[payments](leads-payments.md), [clients](leads-clients.md), [ordering](leads-ordering.md), [archive](leads-archive.md) and [recovery](leads-recovery.md).
+[payments](leads-payments.md), [clients](leads-clients.md), [ordering](leads-ordering.md), [stalls](leads-stalls.md), [archive](leads-archive.md) and [recovery](leads-recovery.md).
 
 ## Runs
 
@@ -11,9 +11,13 @@ Most runs shared a saturated machine, so they say nothing about deadlines.
 | --- | --- |
 | The reproducer of each fixed bug | It passed after its fix. Most were not repeated on 0.4.0 under the same load, nor on the final code. |
 | An upgrade from 0.4.0, one replica at a time under load, with reservations and a moved bank, then rules 5 | 3,793 replies matched the ledger. It preceded the fixes of the archive and the clients. |
+| The same on `7f186744`, with 12 replicas, archives and two moved banks, then a backup, a restore and an audit | No wrong answer, and each of 1,324,704 IDs was in the export once. The test lost its stored receipts, so they were not compared. |
+| An upgrade from 0.4.0 in the middle of files, and the command lines of 0.1.0 to 0.4.0 under rules 5 | Nothing was paid again. A pacs.004 file [stopped](bugs/sibling-returns-stop-file.md). Earlier TypeScript clients and SDK programs were not run. |
+| Five regions with 20 replicas, two of them out, and returns with changes of coordinator | Timely commits were paid and late ones failed. The longest stall with a majority was 4.3 s. |
 | Regions that were half on 0.4.0, with second IDs, returns, groups, moves, kills and a return by snapshot | No key was duplicated or moved, and the audits passed. |
-| Campaigns, on intermediate commits | 320 default seeds, about 700 of `archive` and 300 of `combined`. Seed 1406 of `archive` failed in the harness, which was corrected. `combined` finds five bugs of 0.4.0 without their fixes. `archive` does not notice a removed read-back before a release; directed tests do. |
-| An outside checker of clients' records, with all kinds of traffic | Eight runs on 4 saturated cores had no wrong outcome, and three passed. **Five missed its deadline for recovery, among them all four of its plan of bank moves.** [None had a control](leads-clients.md) on idle cores. |
+| Campaigns, on intermediate commits | 320 default seeds, about 700 of `archive` and 300 of `combined`; later 20 each of nine scenarios. Seed 1406 of `archive` failed in the harness, which was corrected. `combined` finds five bugs of 0.4.0 without their fixes, and `archive` both removed read-backs. A seed took 6 to 22 s of a busy core, warm-up included. |
+| [The model test of payments](payment-model-test.md) on 0.4.0 | It fails under both key policies. |
+| An outside checker of clients' records, with all kinds of traffic | No wrong outcome in 13 runs on saturated cores, after the checker had learned this release's cancellations. Of the first eight, three passed, and five missed its deadline for recovery. Of the last five, on `7f186744`, three passed, among them a lighter plan of bank moves. One missed that deadline [through the checker's own retries](leads-clients.md) and had a read of 13 s, and one had a read of 10.06 s. **None ran on idle cores.** |
 | Three archived regions with 9 million entries, lying sources, signatures of old epochs, cuts, replacements and a retirement | No violation, in one run. Final ID runs were not reached. |
 | The reproducers that pay after a recovery | They need [the new step](leads-recovery.md) `recover resume`. |
 | `workloads/faults/blackout.toml` | One run on a loaded machine had stalls of 12 and 13.5 s. One run with the former runner passed. |
@@ -25,32 +29,36 @@ Three earlier pairs on a contended host had 2,324 to 2,645 s against 2,280 to 2,
 
 ## Not started
 
-- Campaigns of thousands of seeds, and all reproducers on one commit.
-- The stalls on thin links, slow disks and two cores, and the sub-second deadlines. `ThinLinkTest` with 25 seeds had not ended after 50 minutes of one busy core, and was stopped without a result.
-- Running `workloads/faults/` in CI, and on an idle machine.
-- Expected failures for the README's rows that say "none yet".
-- An independent test of the corrections to the fixes that independent tests broke.
+- Campaigns of thousands of seeds.
+- `workloads/faults/` in CI, and with `workloads/failures/` on an idle machine and on two cores.
+- The deadlines under a second. The fixes of stalls ran only in the simulator.
+- Final ID runs on real processes, and a state file on real NFS.
+- The test that runs every operation through faults covers only the Java SDK.
 
 ## Changed tests
 
-[Restored tests](restored-tests.md) have their own page. Independent, model-run reviews compared the other changed tests with their earlier forms, by reading. They accepted all but these:
+[Restored tests](restored-tests.md) have their own page. Independent, model-run reviews compared every other changed test with its earlier form, by reading, and accepted each. They noted:
 
-| test | what it lost |
-| --- | --- |
-| `StateCapacityTest` | Its assertion on the heap was the bug. But no test now shows that a command executes although a leader censors it by a low limit. |
-| `LateRequestTest`, commits among payments | The SDK now separates the commit, so no case sends a mixed request, as earlier SDKs do. One lost its expected failure on that easier workload. |
-| `CombinedScenario` | It is harder overall, but the delay after a move doubled, and absences without a move are gone. |
-| `ArchiveTest`, idle client | It no longer skips the proof during an outage. |
-| `IdentityTraffic` | It counts a correction as signed whether or not one is due. |
-| `IndexChecker` | It checks more, but takes an entry's keys from the product's own `EntryKeys`. |
+- Three cases of `RefusalTest` and `ResubmissionTest` allow a refusal 0.4 ms instead of none, since the promised look-up needs one round trip.
+- The workload runner dates a partition's outage up to about 1 s later, so it checks P6 that much more leniently there.
+- `EntryStoreTest` detects the mutant that trusts a failed sync. No campaign has to.
+- `ArchiveTest`'s idle client checks less of the error's text.
+- `CsvReaderTest` expects three files with an exact sum to be rejected, which it had accepted.
 
-Three cases of `RefusalTest` and `ResubmissionTest` allow a refusal 0.4 ms instead of none. The review accepted that, since the promised look-up needs one round trip.
-Nobody has checked these:
+## Changed promises
 
-- The workload runner's dating of outages, `HandoverTest`'s retirement into a region with the IDs, and `CsvReaderTest`'s deferred errors.
-- `JoinProcessTest` kills the leaving voter at the joiner's promotion, not at its release, which now follows the backfill that the test must interrupt.
-- `RegionCommandsTest.cancelledAddition…` edits its member files' IDs, since files without one are refused.
-- The mutant that ignores an outage at a deadline has a new detector, because a leader of 0.5.0 defers that commit. The one that trusts a failed sync may also fail by a ledger that never becomes whole.
+The review found these narrower than in 0.4.0, although the earlier sentence was true:
+
+| promise | now | reason |
+| --- | --- | --- |
+| A read waits up to 4 s. | Up to 12 s once connected, while the home executes. | [Slow starts gave stale answers](bugs/slow-start-reads-stale.md). |
+| A read provably extends the earlier one. | While f + 1 voters report the archive's outage, only its certificate counts. | [Idle clients were blocked](bugs/idle-client-needs-archive.md). |
+| A compact receipt is under 8 KB. | A group's is larger. | It has all legs and signatures. |
+| A row with accounts is a payment. | One with the sum of the others needs `--control-total`. | [Totals were paid](bugs/totals-row-with-accounts-paid.md). |
+
+It judged P7's former wording, without "after every batch", to be mistaken.
+
+Six open bugs have a costly fix, not an impossible one: the hexadecimal reference's conflict, the payments of a mixed request, small heaps, cancelled learners, a hexadecimal `TxId` that this release's SDK pays, and the failed pacs.002 of 0.4.0. None of those fixes was built.
 
 ## Leads
 
@@ -58,25 +66,23 @@ By reading, unless one says that it was seen.
 
 **Payments and clients**
 
-- Seen in three tests, while the host withheld 60% of the CPU time: a new client's read was "stale", although "last complete 0 s ago". Each passed in one control on a quieter machine. 0.4.0 was not run under that load.
-- The TypeScript client neither writes nor reads a cancellation's content digest, so it may report as saved what Java reports as a conflict.
-- After a recovery, look-ups ignore the log of added IDs.
-- A gateway of 0.4.0 may report a conflict for a return that was recorded with its message's reason.
-- A group file of 0.4.0 with one bank's signatures under two keys is an error when it is submitted again.
-- Seen once: a pacs.004 that names a payment of 0.3.0 by its `TxId` alone gets `NOOR` if that payment also had a UETR.
+- The hold of an unbound pacs.002 is lifted if the other reservation shows other agents. An answer that names its agent in another way than the payment did can then end the new bank's reservation.
+- A follow-up by `TxId` is held, and moves no money, if another bank's equal `TxId` was answered under an unlisted branch with the same `MsgId` or `RtrId`.
+- A foreign numeric `ClrSysRef` that later becomes a real position may turn a resend into `AM05`.
+- A batch's binding hash counts typographic punctuation. Removing it from details may equate different names in GBK or Shift-JIS.
 - Seen: each repetition of a large pacs.004 redoes the earlier pages, so 16,000 returns needed seven attempts. Each first follow-up by `TxId` alone searches all banks.
-- Seen: 3,000 reservations of a pacs.008 took 4.6 s against 1.8 s, because each makes a read.
+- Seen: 3,000 reservations of a pacs.008 took 4.6 s against 1.8 s, because each makes a read. A camt.054 of 3,000 commits took 30 s against 10 s for the feed.
+- Seen once, on shared cores: `ReadAfterRestartTest` failed in its set-up, and passed alone.
 
 **Ordering**
 
-- **Seen once, on an overloaded machine:** in `JoinProcessTest`, a replaced voter that was killed before its release was still not released minutes after the restarted joiner had the whole ledger. It was not traced, and had no control.
 - Followers of 0.4.0 may replace a leader that defers a request.
-- A pending region's last report of readiness may cause repeated changes of view, if it arrives alone and half of the voters cannot reach that region.
-- Seen, in 0.4.0 too: [an overload of signatures](where-time-goes.md#past-the-peak) replaces healthy leaders and coordinators.
+- After a partition of over 60 s, readings of other regions' clocks can stay stale for 5 s, and a commit whose deadline falls there could fail. A pause of 68 s did not show it.
+- One region with fast clocks, and another that is cut off inbound only, may defer timely commits.
+- Seen once, on starved cores: a region had no receipt for 28 s after a restart of all its voters, beside a liar elsewhere and with a third region down.
+- Seen: voters of 0.4.0 log `invalid_peer_message` during a `bank move`.
 
-**Backups and recovery**
+**Operators' tools**
 
-- Seen once each: the daily verification passes a segment that another valid one has overwritten, and a changed `configurations/locations`.
-- A cut whose batch no survivor holds raises no warning of a loss.
-- Seen once: a lone disk with an unproved repeated ID blocks even `--unproved drop`.
-- A follower's output whose first append became NUL bytes in a power loss may be refused for good.
+- After an earlier retirement, `status --wait` fails during a rolling upgrade until each upgraded voter has read its disk back.
+- Seen once: `member remove` printed nothing for two minutes while all voters were incomplete.
