@@ -66,8 +66,7 @@ By reading, unless one says that it was seen.
 
 **Payments and clients**
 
-- The hold of an unbound pacs.002 is lifted if the other reservation shows other agents. An answer that names its agent in another way than the payment did can then end the new bank's reservation.
-- A follow-up by `TxId` is held, and moves no money, if another bank's equal `TxId` was answered under an unlisted branch with the same `MsgId` or `RtrId`.
+- A void payment's own UETR may be restored as a derived ID.
 - A foreign numeric `ClrSysRef` that later becomes a real position may turn a resend into `AM05`.
 - A batch's binding hash counts typographic punctuation. Removing it from details may equate different names in GBK or Shift-JIS.
 - Seen: each repetition of a large pacs.004 redoes the earlier pages, so 16,000 returns needed seven attempts. Each first follow-up by `TxId` alone searches all banks.

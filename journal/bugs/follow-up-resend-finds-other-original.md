@@ -20,7 +20,9 @@ A further such test showed that any change of the directory let a wrong position
 
 **Third fix.** A pacs.002 that only 0.4.0 executed, resent by `TxId` alone with a new `MsgId` after the move, still ended a reservation that the new bank made after the directory's last change. It equals a first answer to that reservation, so both are now `PDNG` until they name the position or the UETR.
 The hold needs another bank's reservation with that `TxId` from before the directory's last change, and without a binding. That reservation was answered, or else a message of 0.4.0 made it, since a late or failed answer cannot be found. A pacs.002 of this release always has a binding, so banks whose `TxId`s are counters are held only for numbers that were answered in another way.
-An independent, model-run test showed that a binding under an unlisted branch is not found, so it held another bank's first answer. A reservation whose entry shows other agents therefore counts only if the directory has also changed since the new one, as before (`answerUnderABranchHoldsNoOtherBanksEqualTxId`). A transaction that also has that one's `MsgId` or `RtrId` is still held, until it names the position.
+An independent, model-run test showed that a binding under an unlisted branch is not found, so it held another bank's first answer. A first correction ignored a reservation whose entry shows other agents. A further such test showed that this let a resend commit the new bank's reservation again, if the payment had named the payee's branch and the answer its head office.
+The agent's key now has the head office, and every reservation counts (`answerUnderABranchHoldsNoOtherBanksEqualTxId`, `unboundAnswerThatNamesThePayeeInAnotherWayCommitsNoReservationOfTheBicsNewBank`).
+After a change of the directory, an answer by `TxId` alone can still be held until it names the position, if another bank's equal `TxId` was answered under the same head office, or under an unlisted BIC beside a listed member ID.
 
 **What remains.** A late or failed answer of 0.4.0 to a reservation that this release or a JSON call made leaves nothing that a resend with a new `MsgId` can find. Holding for every unanswered reservation would not be confined to 0.4.0. `Iso20022Test.failedUnboundAnswerCommitsNoReservationOfTheBicsNewBank` is expected to fail.
 

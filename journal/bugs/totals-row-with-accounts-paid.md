@@ -16,11 +16,12 @@ An independent, model-run test of that fix found that it rejected the repeats of
 A subtotal of three or more rows counts however round it is. So does a last row that lacks only the first or the last amount, as after an insertion outside a formula's range, or that is within 10% of the sum of ten or more rows.
 
 An independent, model-run test of that fix paid a `Subtotal` above each group, and a `Total` at both ends. A labelled row with the sum of the rows directly below it now counts too. For these rules the label must fill its cell, apart from the currency: a first version refused equal payments to Soma Das.
+A further such test paid `Total Sales` above a group, and `Bob Total` below one. A label among other words now counts with the sum of two or more adjacent rows. That test also got an error for a cell `Soma` above a row of an equal amount, which stays.
 
 **Cost.** A payment that resembles a total needs `--control-total`, as the third row of 5, 5 and 10 does.
 
 **What remains.** Under an unknown label, in a row with the shape of the others, two totals are still paid. One is the third of three amounts in the ratio 1:2:3: a payroll of 100, 200 and 300 differs from it only in a name, and the reproducer of [a cancelled row](cancelled-batch-row-paid.md) pays exactly that file.
-Two equal amounts are payments for the same reason.
+Two equal amounts are payments for the same reason. Several totals under unknown labels can hide each other, since a missed one spoils the sum for the next.
 The other is a sum that is wrong by more than those bounds, and so has no relation to the other rows. `CsvReaderTest.rejectsATotalThatContinuesAProgression` and `rejectsAWrongTotalUnderAnUnknownLabel` are expected to fail.
 
 **Test.** `CsvReaderTest.rejectsRowThatMayBeDroppedOrMisread` and `rejectsTotalsWithAccountsInABatch`, `rejectsAPossibleTotalWithAccountsUnderAnyLabel`, `rejectsAWrongTotalOfManyRows` and `rejectsARowWhoseEmptyAccountsMayRepeatThoseAbove`.

@@ -577,6 +577,32 @@ class Iso20022Test {
         "ACSC");
   }
 
+  @Test
+  void unboundAnswerThatNamesThePayeeInAnotherWayCommitsNoReservationOfTheBicsNewBank() throws IOException {
+    network.executeCommand(List.of(createEntry(4, "KLKLDEF0", 400L)));
+    String payment =
+        addTransactionId(createMessage("pacs008", UUID.randomUUID()), "HEAD-OFFICE")
+            .replaceAll("<UETR>.*", "")
+            .replace("AAAA", "KLKL");
+    String branchPayment = payment.replace("FFFFAUS0", "FFFFAUS0500");
+    String position =
+        listValues(assertFile(4, branchPayment, 0, "ACSP", "--reserve-for=1h"), "ClrSysRef").getFirst();
+    assertThat(network.runAsBank(2, "reservation", "commit", position).exitCode()).isZero();
+    network.executeCommand(
+        List.of(
+            createEntry(4, "KLKLDEF1", 400L),
+            createEntry(1, "AAAADEF0 USABA:011104238 KLKLDEF0", 100L, 101L)));
+    assertFile(1, payment, 0, "ACSP", "--reserve-for=1h");
+
+    assertFile(
+        2,
+        createMessage("pacs002", UUID.randomUUID())
+            .replaceAll("<OrgnlTxId>.*", "<OrgnlTxId>HEAD-OFFICE</OrgnlTxId>")
+            .replace("AAAA", "KLKL"),
+        1,
+        "PDNG RC01");
+  }
+
   /** The commit fails, and has no binding, like that of release 0.4.0 for another MsgId. */
   @Test
   @ExpectedToFail(

@@ -3,6 +3,7 @@ package io.kestrel.paymentfiles;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.kestrel.command.Retries;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentResolver;

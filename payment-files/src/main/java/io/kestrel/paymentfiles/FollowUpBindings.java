@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.kestrel.command.Retries;
+import io.kestrel.protocol.directory.AgentId;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentKeys;
@@ -58,8 +60,10 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
         transactionKey);
   }
 
+  /** A branch counts as its head office, since the directory need not list it. */
   private static UUID deriveAgentKey(String agentId, UUID transactionKey) {
-    return PaymentKeys.deriveKey("follow-up-agent", agentId + ";" + transactionKey);
+    String headOffice = agentId.isEmpty() ? "" : AgentId.parse(agentId).getHeadOffice().text();
+    return PaymentKeys.deriveKey("follow-up-agent", headOffice + ";" + transactionKey);
   }
 
   /**
@@ -72,6 +76,7 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
             .filter(entry -> entry.bankId() == payerBankId)
             .flatMap(entry -> entry.agents().stream())
             .map(agent -> deriveAgentKey(agent.text(), transactionKey))
+            .distinct()
             .toList();
     return ledger.findEntries(keys).values().stream()
         .anyMatch(

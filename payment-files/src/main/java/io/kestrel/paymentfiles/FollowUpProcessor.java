@@ -3,6 +3,7 @@ package io.kestrel.paymentfiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.command.Retries;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentKeys;

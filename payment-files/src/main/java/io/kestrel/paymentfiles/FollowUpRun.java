@@ -2,6 +2,7 @@ package io.kestrel.paymentfiles;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.command.Retries;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;

@@ -159,11 +159,6 @@ record OriginalResolver(
         || other.getResult() != ResultCode.RESERVED) {
       return false;
     }
-    // A binding under a branch is not found, so other agents count only after a further change.
-    if (FileTag.hasOtherAgents(followUp.route(), other.getTransfer())
-        && !incoming.router().hasChangedSince(current.getPosition())) {
-      return false;
-    }
     TransferReceipt end = incoming.readLatestEntry(other);
     if (end.getTransfer().getKind().isSubmittedByPayee()) {
       return !hasListedBinding(other, end.getPosition());

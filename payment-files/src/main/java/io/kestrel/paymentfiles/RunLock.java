@@ -1,5 +1,6 @@
 package io.kestrel.paymentfiles;
 
+import io.kestrel.command.Retries;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.file.PrivateFiles;

@@ -1,5 +1,6 @@
 package io.kestrel.paymentfiles;
 
+import io.kestrel.command.Retries;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.BankIdentity;
 import io.kestrel.client.Directory;

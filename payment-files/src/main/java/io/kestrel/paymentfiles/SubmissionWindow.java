@@ -1,5 +1,6 @@
 package io.kestrel.paymentfiles;
 
+import io.kestrel.command.Retries;
 import io.kestrel.client.Outcome;
 import io.kestrel.command.ErrorCodes;
 import io.kestrel.protocol.api.ErrorCode;

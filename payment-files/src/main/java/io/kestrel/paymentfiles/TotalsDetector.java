@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,6 +36,10 @@ final class TotalsDetector {
       return cells.stream()
           .map(cell -> CsvHeader.stripSpace(cell.replace(row.transfer().currency(), "")))
           .anyMatch(cell -> LABEL.matcher(cell).matches());
+    }
+
+    boolean containsLabel() {
+      return cells.stream().anyMatch(cell -> POSSIBLE_LABEL.matcher(cell).find());
     }
   }
 
@@ -126,14 +131,51 @@ final class TotalsDetector {
    */
   private record Features(boolean hasLabel, boolean isIrregular) {}
 
-  /** A labelled payment, and its currency's sum at which the rows below it have its amount. */
-  private record Heading(Payment payment, BigDecimal endTotal) {}
+  /** Finds a labelled payment with the sum of the rows below it, or of those since the previous one. */
+  private static final class GroupTracker {
+    /** {@code sum} is that of the currency's rows up to and including {@code payment}. */
+    private record Heading(Payment payment, Sum sum) {
+      boolean isFollowedBy(BigDecimal amount, int minRowCount, Sum laterSum) {
+        return laterSum.rowCount - sum.rowCount >= minRowCount
+            && laterSum.total.subtract(sum.total).compareTo(amount) == 0;
+      }
+    }
+
+    private final Predicate<Payment> hasLabel;
+    private final int minRowCount;
+    private final Map<String, Heading> headingsByCurrency = new HashMap<>();
+
+    GroupTracker(Predicate<Payment> hasLabel, int minRowCount) {
+      this.hasLabel = hasLabel;
+      this.minRowCount = minRowCount;
+    }
+
+    /** Returns the total of the group that {@code payment} ends, or null. */
+    @Nullable Payment addPayment(Payment payment, String currency, Sum sumAbove) {
+      Sum sum = sumAbove.addPayment(payment);
+      boolean isLabelled = hasLabel.test(payment);
+      Heading heading =
+          isLabelled
+              ? headingsByCurrency.put(currency, new Heading(payment, sum))
+              : headingsByCurrency.get(currency);
+      if (heading == null) {
+        return null;
+      }
+      if (isLabelled && heading.isFollowedBy(payment.amount, minRowCount, sumAbove)) {
+        return payment;
+      }
+      return heading.isFollowedBy(heading.payment.amount, minRowCount, sum) ? heading.payment : null;
+    }
+  }
 
   private final CsvHeader header;
-  private final Map<String, Heading> headingsByCurrency = new HashMap<>();
 
-  /** The first labelled payment that has the sum of rows directly below it, or null. */
-  private @Nullable Payment leadingTotal;
+  /** A label among other words can be a name, so it needs the sum of several rows. */
+  private final List<GroupTracker> groupTrackers =
+      List.of(new GroupTracker(Payment::isLabelled, 1), new GroupTracker(Payment::containsLabel, 2));
+
+  /** The first labelled payment that has the sum of adjacent rows, or null. */
+  private @Nullable Payment groupTotal;
 
   private final Map<String, Sum> sumsByCurrency = new HashMap<>();
   private Sum overallSum = Sum.EMPTY;
@@ -158,24 +200,22 @@ final class TotalsDetector {
             amount, amount.compareTo(overallSum.total) == 0 ? overallSum : currencySum, features);
     sumsByCurrency.put(currency, currencySum.addPayment(payment));
     overallSum = overallSum.addPayment(payment);
-    BigDecimal total = currencySum.total.add(amount);
-    Heading heading = headingsByCurrency.get(currency);
-    if (leadingTotal == null && heading != null && heading.endTotal.compareTo(total) == 0) {
-      leadingTotal = heading.payment;
-    }
-    if (payment.isLabelled()) {
-      headingsByCurrency.put(currency, new Heading(payment, total.add(amount)));
+    for (GroupTracker tracker : groupTrackers) {
+      Payment total = tracker.addPayment(payment, currency, currencySum);
+      if (groupTotal == null) {
+        groupTotal = total;
+      }
     }
     return verdict;
   }
 
   /**
-   * Returns the payments that have the sum of all others, of their currency's, or of those below a
+   * Returns the payments that have the sum of all others, of their currency's, or of those beside a
    * label.
    */
   List<Payment> listSumsOfOthers() {
     return Stream.concat(
-            Stream.ofNullable(leadingTotal),
+            Stream.ofNullable(groupTotal),
             Stream.concat(Stream.of(overallSum), sumsByCurrency.values().stream())
                 .flatMap(sum -> Stream.ofNullable(sum.findSumOfOthers())))
         .distinct()

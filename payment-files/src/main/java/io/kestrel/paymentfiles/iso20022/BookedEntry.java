@@ -1,9 +1,11 @@
 package io.kestrel.paymentfiles.iso20022;
 
+import io.kestrel.command.Retries;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.transfer.ReservationRef;
 import io.kestrel.protocol.transfer.Transfer;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Gatherers;
@@ -22,6 +24,9 @@ public record BookedEntry(
     Transfer transfer,
     @Nullable Transfer reservation) {
   private static final int MAX_CONCURRENT_READS = 32;
+
+  /** A large report can reach the bank's quota of reads, which its other programs share. */
+  private static final Duration THROTTLED_READ_TIMEOUT = Duration.ofSeconds(10);
 
   public static BookedEntry create(TransferReceipt receipt) {
     TransferEntry entry = receipt.getEntry();
@@ -44,7 +49,7 @@ public record BookedEntry(
                 MAX_CONCURRENT_READS,
                 (BookedEntry entry) ->
                     entry.withReservation(
-                        position -> reservationReader.apply(position).getTransfer())))
+                        position -> Retries.repeatThrottledRead(() -> reservationReader.apply(position), THROTTLED_READ_TIMEOUT).getTransfer())))
         .toList();
   }
 
