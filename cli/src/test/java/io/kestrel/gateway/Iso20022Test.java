@@ -578,7 +578,8 @@ class Iso20022Test {
   }
 
   @Test
-  void unboundAnswerThatNamesThePayeeInAnotherWayCommitsNoReservationOfTheBicsNewBank() throws IOException {
+  void unboundAnswerThatNamesThePayeeInAnotherWayCommitsNoReservationOfTheBicsNewBank()
+      throws IOException {
     network.executeCommand(List.of(createEntry(4, "KLKLDEF0", 400L)));
     String payment =
         addTransactionId(createMessage("pacs008", UUID.randomUUID()), "HEAD-OFFICE")
@@ -586,7 +587,8 @@ class Iso20022Test {
             .replace("AAAA", "KLKL");
     String branchPayment = payment.replace("FFFFAUS0", "FFFFAUS0500");
     String position =
-        listValues(assertFile(4, branchPayment, 0, "ACSP", "--reserve-for=1h"), "ClrSysRef").getFirst();
+        listValues(assertFile(4, branchPayment, 0, "ACSP", "--reserve-for=1h"), "ClrSysRef")
+            .getFirst();
     assertThat(network.runAsBank(2, "reservation", "commit", position).exitCode()).isZero();
     network.executeCommand(
         List.of(

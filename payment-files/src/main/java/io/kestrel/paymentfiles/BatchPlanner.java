@@ -3,10 +3,10 @@ package io.kestrel.paymentfiles;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.command.Retries;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.command.Retries;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.Transfer;
 import java.io.IOException;

@@ -3,13 +3,13 @@ package io.kestrel.paymentfiles;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.kestrel.command.Retries;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentResolver;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.HexadecimalTxIds;
+import io.kestrel.command.Retries;
 import io.kestrel.paymentfiles.iso20022.RefusalException;
 import io.kestrel.paymentfiles.iso20022.Route;
 import io.kestrel.protocol.api.ErrorCode;

@@ -3,13 +3,13 @@ package io.kestrel.paymentfiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.command.Retries;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
 import io.kestrel.client.internal.legacy.LegacyReferences;
+import io.kestrel.command.Retries;
 import io.kestrel.command.Staleness;
 import io.kestrel.paymentfiles.iso20022.RefusalException;
 import io.kestrel.paymentfiles.iso20022.Route;

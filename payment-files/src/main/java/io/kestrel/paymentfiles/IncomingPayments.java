@@ -1,11 +1,11 @@
 package io.kestrel.paymentfiles;
 
-import io.kestrel.command.Retries;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
 import io.kestrel.client.internal.legacy.LegacyReferences;
+import io.kestrel.command.Retries;
 import io.kestrel.command.Staleness;
 import io.kestrel.paymentfiles.iso20022.RefusalException;
 import io.kestrel.paymentfiles.iso20022.Route;

@@ -1,7 +1,7 @@
 package io.kestrel.paymentfiles;
 
-import io.kestrel.command.Retries;
 import io.kestrel.command.OutputOptions;
+import io.kestrel.command.Retries;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.file.PrivateFiles;
 import java.io.Closeable;

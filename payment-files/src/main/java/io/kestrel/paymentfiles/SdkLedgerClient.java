@@ -1,6 +1,5 @@
 package io.kestrel.paymentfiles;
 
-import io.kestrel.command.Retries;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.BankIdentity;
 import io.kestrel.client.Directory;
@@ -8,6 +7,7 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.ReservationStatus;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
+import io.kestrel.command.Retries;
 import io.kestrel.command.Staleness;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.receipt.Checkpoint;

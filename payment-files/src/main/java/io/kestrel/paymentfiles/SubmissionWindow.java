@@ -1,8 +1,8 @@
 package io.kestrel.paymentfiles;
 
-import io.kestrel.command.Retries;
 import io.kestrel.client.Outcome;
 import io.kestrel.command.ErrorCodes;
+import io.kestrel.command.Retries;
 import io.kestrel.protocol.api.ErrorCode;
 import java.io.IOException;
 import java.time.Duration;

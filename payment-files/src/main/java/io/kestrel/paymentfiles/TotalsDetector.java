@@ -131,7 +131,9 @@ final class TotalsDetector {
    */
   private record Features(boolean hasLabel, boolean isIrregular) {}
 
-  /** Finds a labelled payment with the sum of the rows below it, or of those since the previous one. */
+  /**
+   * Finds a labelled payment with the sum of the rows below it, or of those since the previous one.
+   */
   private static final class GroupTracker {
     /** {@code sum} is that of the currency's rows up to and including {@code payment}. */
     private record Heading(Payment payment, Sum sum) {
@@ -164,7 +166,9 @@ final class TotalsDetector {
       if (isLabelled && heading.isFollowedBy(payment.amount, minRowCount, sumAbove)) {
         return payment;
       }
-      return heading.isFollowedBy(heading.payment.amount, minRowCount, sum) ? heading.payment : null;
+      return heading.isFollowedBy(heading.payment.amount, minRowCount, sum)
+          ? heading.payment
+          : null;
     }
   }
 
@@ -172,7 +176,8 @@ final class TotalsDetector {
 
   /** A label among other words can be a name, so it needs the sum of several rows. */
   private final List<GroupTracker> groupTrackers =
-      List.of(new GroupTracker(Payment::isLabelled, 1), new GroupTracker(Payment::containsLabel, 2));
+      List.of(
+          new GroupTracker(Payment::isLabelled, 1), new GroupTracker(Payment::containsLabel, 2));
 
   /** The first labelled payment that has the sum of adjacent rows, or null. */
   private @Nullable Payment groupTotal;

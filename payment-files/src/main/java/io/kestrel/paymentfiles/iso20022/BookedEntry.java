@@ -1,7 +1,7 @@
 package io.kestrel.paymentfiles.iso20022;
 
-import io.kestrel.command.Retries;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.command.Retries;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.transfer.ReservationRef;
 import io.kestrel.protocol.transfer.Transfer;
@@ -49,7 +49,10 @@ public record BookedEntry(
                 MAX_CONCURRENT_READS,
                 (BookedEntry entry) ->
                     entry.withReservation(
-                        position -> Retries.repeatThrottledRead(() -> reservationReader.apply(position), THROTTLED_READ_TIMEOUT).getTransfer())))
+                        position ->
+                            Retries.repeatThrottledRead(
+                                    () -> reservationReader.apply(position), THROTTLED_READ_TIMEOUT)
+                                .getTransfer())))
         .toList();
   }
 
