@@ -329,6 +329,20 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [An archived object with another root stopped offline commands](bugs/wrong-root-stops-offline-commands.md)
 - [A wrong snapshot with a right checksum stopped a replica, or was never repaired](bugs/wrong-snapshot-never-repaired.md)
 - [Reservations, groups and absences had wrong statuses](bugs/wrong-transaction-statuses.md)
+- [A report of many commits ended at the quota of reads](bugs/camt-report-exceeds-read-quota.md)
+- [A payee did not find a payment of 0.3.0 by its `TxId`](bugs/claimed-txid-not-found-by-payee.md)
+- [A commit's camt entry lacked its reservation's alternate ID](bugs/commit-lacks-reservation-keys.md)
+- [A clearing system reference that named no credit confirmed a follow-up](bugs/foreign-reference-skips-checks.md)
+- [A late commit was paid after a region had failed during the home's pause](bugs/late-commit-after-pause.md)
+- [Lying leaders of other regions had a late commit paid](bugs/late-commit-under-foreign-liars.md)
+- [A recovery said nothing of a cut whose batch no survivor held](bugs/missing-batch-raises-no-warning.md)
+- [Retries of old IDs delayed a connection's new transfers](bugs/retries-delay-new-transfers.md)
+- [Two returns of one payment stopped their message](bugs/sibling-returns-stop-file.md)
+- [A new client's read was stale in a healthy network](bugs/slow-start-reads-stale.md)
+- [`status` reported an outage of voters that were only slow](bugs/status-reports-slow-voters-down.md)
+- [`status --wait` released a retired region before the read-back of the disks](bugs/status-skips-disk-read-back.md)
+- [A follow-up to one bank acted on another's payment with its UETR](bugs/uetr-overrides-instructed-agent.md)
+- [A void payment was paid again under its first ID, and under its added one](bugs/void-payment-added-id-paid-twice.md)
 
 ## Bugs found after release 0.3.0
 
@@ -664,17 +678,3 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The launcher gave the gateway no XML libraries](bugs/launcher-omits-xml-libraries.md)
 - [Clearing system codes were case-sensitive](bugs/clearing-code-letter-case.md)
 - [A new home that lagged caused a permanent refusal](bugs/lagging-home-refuses-permanently.md)
-- [A report of many commits ended at the quota of reads](bugs/camt-report-exceeds-read-quota.md)
-- [A payee did not find a payment of 0.3.0 by its `TxId`](bugs/claimed-txid-not-found-by-payee.md)
-- [A commit's camt entry lacked its reservation's alternate ID](bugs/commit-lacks-reservation-keys.md)
-- [A clearing system reference that named no credit confirmed a follow-up](bugs/foreign-reference-skips-checks.md)
-- [A late commit was paid after a region had failed during the home's pause](bugs/late-commit-after-pause.md)
-- [Lying leaders of other regions had a late commit paid](bugs/late-commit-under-foreign-liars.md)
-- [A recovery said nothing of a cut whose batch no survivor held](bugs/missing-batch-raises-no-warning.md)
-- [Retries of old IDs delayed a connection's new transfers](bugs/retries-delay-new-transfers.md)
-- [Two returns of one payment stopped their message](bugs/sibling-returns-stop-file.md)
-- [A new client's read was stale in a healthy network](bugs/slow-start-reads-stale.md)
-- [`status` reported an outage of voters that were only slow](bugs/status-reports-slow-voters-down.md)
-- [`status --wait` released a retired region before the read-back of the disks](bugs/status-skips-disk-read-back.md)
-- [A follow-up to one bank acted on another's payment with its UETR](bugs/uetr-overrides-instructed-agent.md)
-- [A void payment was paid again under its first ID, and under its added one](bugs/void-payment-added-id-paid-twice.md)
