@@ -24,6 +24,7 @@ A leader that has just started or resumed knows no quorum of clocks, and dates i
 
 **Timely operations after a step** no longer fail. The leader defers a request while the next batch's time, less the proved lead, is past a deadline that the majority has not reached, and followers expect no proposal meanwhile.
 That applies only while this time is over 2 s ahead of the majority's, or lagging execution would hold a request with closely spaced deadlines until all have passed. The wait takes about two round trips. Voters do not check it, since a leader that proposes anyway only fails the operation. `LateRequestTest.timelyCommitsSucceedWhileTheHomesClocksStepAhead`.
+Without the 2 s, a batch interval of 200 ms holds a request with deadlines 50 ms apart until it expires: `deadlinesWithinEachBatchIntervalDoNotFailTheTimelyCommitsOfTheirRequest`.
 
 **Limit.** The home's chain time must advance with an outage. It does not while its clocks are behind its chain, and a lying leader can date a batch up to 10 s early. See [the later fix](late-commit-succeeds.md).
 

@@ -12,7 +12,9 @@ That is skipped if the caller passes a key of the first entry, which the log now
 Independent, model-run checks of the fix found two faults. The first entry's alternate ID was not linked, so it paid beside an added ID. And the later bindings of one original counted as added IDs, and were restored without their reference, which made a repeated return a conflict for good. A cancellation with a reference is now never logged (`RecoveredBankTest.restoresNoKeyOfACancellationWithAReference`).
 
 **What remains.** A transfer has only two keys. If a void payment has three, a repetition by its alternate ID alone and one by its added ID alone can both pay if they overlap, or if the first is interrupted.
+`RecoveredBankTest.paysAVoidPaymentOnceIfRepeatsByItsAlternateAndItsAddedIdOverlap` is the expected failure for the overlap. The interruption has no test.
 
 **Cost.** One more round for the repetition of such a payment.
 
-**Test.** `RecoveredBankTest.paysAVoidPaymentOnceByItsFirstAndItsAddedIdInEitherOrder` and `repeatOfAVoidPaymentRestoresItsAddedIdForEveryMachine`, and "pays a void payment once" in `payment-identity.test.ts`.
+**Test.** `RecoveredBankTest.paysAVoidPaymentOnceByItsFirstAndItsAddedIdInEitherOrder`, `paysAVoidPaymentOnceIfRepeatsByItsFirstAndItsAddedIdOverlap` and `repeatOfAVoidPaymentRestoresItsAddedIdForEveryMachine`, and "pays a void payment once" in `payment-identity.test.ts`.
+Either half of the fix passes the first test. The second fails without the link, and the third without the recording of the other IDs.

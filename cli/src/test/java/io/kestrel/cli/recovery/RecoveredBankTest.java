@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.cli.SoftHsmToken;
 import io.kestrel.cli.training.EmbeddedNetwork;
+import io.kestrel.client.BankClient;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.Outcome;
+import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.RegionConnection;
+import io.kestrel.client.TransferReceipt;
 import io.kestrel.command.profile.ClientProfile;
 import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.receipt.ReceiptFile;
 import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.Transfer;
@@ -20,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
@@ -102,6 +107,10 @@ class RecoveredBankTest {
         assertSuccess(submitPayment(old, "--tx-id=V" + number));
         assertSuccess(submitPayment(old, "--tx-id=V" + number, "--id=" + new UUID(5, number)));
       }
+      assertSuccess(submitPayment(old, "--tx-id=TWO"));
+      assertSuccess(submitPayment(old, "--tx-id=TWO", "--id=" + new UUID(7, 1)));
+      assertSuccess(submitPayment(old, "--tx-id=ALTERNATE", "--id=" + new UUID(7, 2)));
+      assertSuccess(submitPayment(old, "--tx-id=ADDED", "--id=" + new UUID(7, 2)));
       recordBinding(old, new UUID(6, 2));
       settleGroup(old, "lost");
       assertSuccess(runAs(old, "other", "bank", "migrate", "--uetr-only"));
@@ -197,6 +206,62 @@ class RecoveredBankTest {
     assertSuccess(submitFromAccount(next, "third", 1, "--id=" + new UUID(5, 3)));
 
     assertThat(readPayeeBalance()).isEqualTo(balanceBefore);
+  }
+
+  @Test
+  void paysAVoidPaymentOnceIfRepeatsByItsFirstAndItsAddedIdOverlap() throws IOException {
+    assertThat(
+            countPaymentsOfOverlappingRepeats(
+                PaymentKeys.createForTransaction(null, "TWO"),
+                PaymentKeys.createForTransaction(new UUID(7, 1), null)))
+        .isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "The two requests share no key; see journal/bugs/void-payment-added-id-paid-twice.md.",
+      withExceptions = AssertionError.class)
+  void paysAVoidPaymentOnceIfRepeatsByItsAlternateAndItsAddedIdOverlap() throws IOException {
+    assertThat(
+            countPaymentsOfOverlappingRepeats(
+                PaymentKeys.createForTransaction(null, "ALTERNATE"),
+                PaymentKeys.createForTransaction(null, "ADDED")))
+        .isEqualTo(1);
+  }
+
+  /**
+   * Submits {@code secondKeys} on the connection's thread before the request for {@code firstKeys}
+   * is signed, so neither submission has an outcome when the other starts. An outcome that is not
+   * saved throws no {@link AssertionError}.
+   */
+  private long countPaymentsOfOverlappingRepeats(PaymentKeys firstKeys, PaymentKeys secondKeys)
+      throws IOException {
+    ClientProfile profile = ClientProfile.read(next.getFile("bank.toml"));
+    try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT)) {
+      BankClient bank = connection.openBank(1, 0, profile.readSigner());
+      CompletableFuture<Boolean> signing = new CompletableFuture<>();
+      CompletableFuture<Outcome> second =
+          signing.thenCompose(_ -> bank.submit(createPayment(secondKeys)));
+      CompletableFuture<Outcome> first =
+          bank.submitWhile(
+              createPayment(firstKeys),
+              () -> {
+                signing.complete(true);
+                return true;
+              });
+      return Stream.of(first, second)
+          .map(outcome -> ((Outcome.Saved) outcome.join()).receipt())
+          .filter(receipt -> receipt.getResult() == ResultCode.OK)
+          .map(TransferReceipt::getPosition)
+          .distinct()
+          .count();
+    }
+  }
+
+  private static Transfer createPayment(PaymentKeys keys) {
+    return new Transfer(keys.id(), 1, 2, 100, "EUR", new byte[0])
+        .withDerivedId(keys.hasDerivedId());
   }
 
   @Test

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only intact copy of a segment is on the disks that leave, and no read has noticed. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -100,14 +101,59 @@ class DiskReadBackTest extends ArchiveScenarioSteps {
   void cancelledLearnerIsReleasedOnlyIfTheVotersDisksAreIntact(boolean isDamaged) {
     startWithHistory(4);
     List<SimulatedReplica> voters = simulation.getVoters(FRANKFURT);
-    interceptor.blockBackfill();
-    waitUntilVoting(addMember(FRANKFURT));
-    SimulatedReplica learner = addMember(FRANKFURT);
-    simulation.runFor(TIME_TO_VOTE);
+    SimulatedReplica learner = addWaitingLearner();
     if (isDamaged) {
       voters.forEach(DiskReadBackTest::damageSegment);
     }
 
+    cancelLearner(learner);
+
+    assertThat(canBeSwitchedOff(learner)).as("released").isEqualTo(!isDamaged);
+  }
+
+  @Test
+  void learnerThatIsCancelledDuringAPauseIsNotReleasedByDamagedVoters() {
+    assertThat(isPausedLearnerReleasedByDamagedVoters(/* restartsVoters= */ false)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A restart forgets the cancellation; see"
+              + " journal/bugs/restart-forgets-cancelled-learner.md.",
+      withExceptions = AssertionError.class)
+  void learnerThatIsCancelledDuringAPauseIsNotReleasedByDamagedVotersThatRestarted() {
+    assertThat(isPausedLearnerReleasedByDamagedVoters(/* restartsVoters= */ true)).isFalse();
+  }
+
+  private boolean isPausedLearnerReleasedByDamagedVoters(boolean restartsVoters) {
+    startWithHistory(4);
+    List<SimulatedReplica> voters = simulation.getVoters(FRANKFURT);
+    SimulatedReplica learner = addWaitingLearner();
+    learner.setPaused(true);
+    cancelLearner(learner);
+    if (restartsVoters) {
+      voters.forEach(this::restartReplica);
+    }
+    simulation.runFor(TIME_TO_VOTE);
+    voters.forEach(DiskReadBackTest::damageSegment);
+
+    learner.setPaused(false);
+    simulation.runFor(TIME_TO_VOTE.multipliedBy(2));
+
+    return canBeSwitchedOff(learner);
+  }
+
+  /** Returns a learner that is not promoted, since the previous new voter cannot backfill. */
+  private SimulatedReplica addWaitingLearner() {
+    interceptor.blockBackfill();
+    waitUntilVoting(addMember(FRANKFURT));
+    SimulatedReplica learner = addMember(FRANKFURT);
+    simulation.runFor(TIME_TO_VOTE);
+    return learner;
+  }
+
+  private void cancelLearner(SimulatedReplica learner) {
     var cancellation = new MemberOperation.CancelChange(learner.getName());
     assertThat(
             awaitResult(
@@ -116,8 +162,6 @@ class DiskReadBackTest extends ArchiveScenarioSteps {
                     .submit(new Scope.RegionScope(FRANKFURT), List.of(cancellation))))
         .isEqualTo(ResultCode.OK);
     simulation.runFor(TIME_TO_VOTE);
-
-    assertThat(canBeSwitchedOff(learner)).as("released").isEqualTo(!isDamaged);
   }
 
   private void startWithHistory(int... voterCounts) {

@@ -419,6 +419,22 @@ class LateRequestTest {
     this.homeId = homeId;
     createRegions(regionCount);
     startNetwork(0);
+
+    assertTimelyCommitsAmongImminentDeadlinesSucceed();
+  }
+
+  /** With correct clocks, a deadline lies between each batch's time and that of its parent. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void deadlinesWithinEachBatchIntervalDoNotFailTheTimelyCommitsOfTheirRequest(int homeId) {
+    this.homeId = homeId;
+    simulation.getReplicas().forEach(replica -> replica.setBatchInterval(Duration.ofMillis(200)));
+    startNetwork(0);
+
+    assertTimelyCommitsAmongImminentDeadlinesSucceed();
+  }
+
+  private void assertTimelyCommitsAmongImminentDeadlinesSucceed() {
     Instant firstDeadline = getTimeIn(5_000);
     BankClient payer = simulation.getBanks().getClient(payerId);
     List<CompletableFuture<Outcome>> openings = new ArrayList<>();
