@@ -85,3 +85,4 @@ By reading, unless one says that it was seen.
 
 - After an earlier retirement, `status --wait` fails during a rolling upgrade until each upgraded voter has read its disk back.
 - Seen once: `member remove` printed nothing for two minutes while all voters were incomplete.
+- Seen in the simulator: a learner that was down during its cancellation still reported its role, and no release, 20 s after its start.
