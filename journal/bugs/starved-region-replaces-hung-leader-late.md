@@ -10,9 +10,12 @@
 - A voter dropped its status query if the deadline had changed meanwhile, and each change of the measured lag changed it.
 
 **Fix.** The limit for silence is at most the commit timeout less three lags, since the leader's answer to a status takes two messages and a commit five.
-A query ends only with the silence, and waits longer if the deadline moves later. The view now changes after 2.3 to 3.2 s.
+A query outlasts a change of the allowance for lag, and waits longer if that grows. The view now changes after 2.3 to 3.2 s.
 
 **Failed attempt.** A query that ignored a later deadline replaced about one more healthy leader in each run's first 20 s. With the fix, those counts were unchanged in 29 of 30 seeds.
+
+A first fix kept a query until the start of the silence changed. That also changed the queries without any lag, and one seed of `GrayFailureDeadlineTest.votersWithPacketLossDrain` then took 490 ms against its limit of 350.
+The figures of 30 seeds are of that version; only the tests below ran again.
 
 **Still open.** Two of the 30 seeds take 10.1 and 10.2 s. The new leader's first batch follows the change by 1 to 2 s, and the transfer then needs its usual three agreements.
 With waits of up to 800 ms, one of four seeds took 12 s without any fault.

@@ -217,11 +217,20 @@ final class FailureDetector {
    * rounds too, but delays the leader's answer to a status only by {@link #LAGS_PER_ANSWER} lags.
    */
   long computeSilenceDeadlineNanos(long proposalDueNanos) {
+    return computeSilenceDeadlineNanos(proposalDueNanos, computeLagNanos(LAGS_PER_ANSWER));
+  }
+
+  /** Returns that deadline without the answer's lag. Any change of it ends a status query. */
+  long computeBaseSilenceDeadlineNanos(long proposalDueNanos) {
+    return computeSilenceDeadlineNanos(proposalDueNanos, /* lagNanos= */ 0);
+  }
+
+  private long computeSilenceDeadlineNanos(long proposalDueNanos, long lagNanos) {
     long timeoutNanos =
         Math.min(
                 getTimeoutNanos() / SILENCE_DIVISOR + SILENT_ROUND_COUNT * meanRoundNanos,
                 getCommitTimeoutNanos() - computeLagNanos(LAGS_PER_ROUND))
-            + computeLagNanos(LAGS_PER_ANSWER);
+            + lagNanos;
     if (proposalReceived) {
       return Math.max(proposalNanos, activityNanos) + timeoutNanos;
     }
@@ -230,13 +239,6 @@ final class FailureDetector {
         : Math.max(
             Math.max(progressNanos, activityNanos) + timeoutNanos,
             proposalDueNanos + timeoutNanos / 2);
-  }
-
-  /** Returns when the current silence began. Unlike the deadline, no measured delay changes it. */
-  long getSilenceStartNanos(long proposalDueNanos) {
-    return Math.max(
-        activityNanos,
-        proposalReceived ? proposalNanos : Math.max(progressNanos, proposalDueNanos));
   }
 
   void onCommit() {

@@ -520,12 +520,12 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
 
   /** Runs {@code task} unless the silence ends. It moves with the deadline, if that moves later. */
   private void scheduleWhileSilent(long delayNanos, Runnable task) {
-    long startNanos = detector.getSilenceStartNanos(host.getProposalDueNanos());
+    long baseDeadlineNanos = detector.computeBaseSilenceDeadlineNanos(host.getProposalDueNanos());
     long deadlineNanos = detector.computeSilenceDeadlineNanos(host.getProposalDueNanos());
     scheduler.schedule(
         delayNanos,
         () -> {
-          if (detector.getSilenceStartNanos(host.getProposalDueNanos()) != startNanos) {
+          if (detector.computeBaseSilenceDeadlineNanos(host.getProposalDueNanos()) != baseDeadlineNanos) {
             return;
           }
           long extensionNanos =

@@ -59,7 +59,7 @@ final class HandoverMutations {
             "core.membership.MembershipAgent",
             "history = syncStatus.get();",
             "history = member.isComplete() ? new io.kestrel.core.sync.SyncStatus(0, false, 0, 0,"
-                + " false, 0, true, null) : syncStatus.get();",
+                + " false, 0, true, 0, null) : syncStatus.get();",
             CAMPAIGN,
             "promoted as complete"),
         new Mutation(
