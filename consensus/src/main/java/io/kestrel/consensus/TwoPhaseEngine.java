@@ -525,7 +525,8 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
     scheduler.schedule(
         delayNanos,
         () -> {
-          if (detector.computeBaseSilenceDeadlineNanos(host.getProposalDueNanos()) != baseDeadlineNanos) {
+          if (detector.computeBaseSilenceDeadlineNanos(host.getProposalDueNanos())
+              != baseDeadlineNanos) {
             return;
           }
           long extensionNanos =
