@@ -9,7 +9,12 @@ Most runs shared a saturated machine, so they say nothing about deadlines.
 
 | check | result |
 | --- | --- |
-| The reproducer of each fixed bug | It passed after its fix. Most were not repeated on 0.4.0 under the same load, nor on the final code. |
+| The reproducer of each fixed bug | It passed after its fix. Most were not repeated on 0.4.0 under the same load, and on busy cores a few can miss their bug. |
+| All 230 reproducers, 137 on `7f186744` and the rest on `6ce7d64e` | 215 passed at their first attempt. Eleven failed in their set-up, and passed in a second or third attempt on more cores. The next four rows have the others. |
+| A quorum with syncs of 2 s, after its leader's crash | **One run stalled for 11.2 s.** Then, side by side, 0.4.0 stalled for 8.6 s, `7f186744` for 7.6 s and `e06f22c0` for 5.0 s. |
+| `workloads/faults/lost-disks.toml` on 3 cores | **It violated P6 and P8,** while the host withheld about 40% of the CPU time. It needs idle cores, and had no control. |
+| A liar's false view during a cancellation | All 20 attempts were right, but the script reached its limit of 600 s. |
+| An alert after replacements | Its first attempt lacked Prometheus. The second passed. |
 | An upgrade from 0.4.0, one replica at a time under load, with reservations and a moved bank, then rules 5 | 3,793 replies matched the ledger. It preceded the fixes of the archive and the clients. |
 | The same on `7f186744`, with 12 replicas, archives and two moved banks, then a backup, a restore and an audit | No wrong answer, and each of 1,324,704 IDs was in the export once. The test lost its stored receipts, so they were not compared. |
 | An upgrade from 0.4.0 in the middle of files, and the command lines of 0.1.0 to 0.4.0 under rules 5 | Nothing was paid again. A pacs.004 file [stopped](bugs/sibling-returns-stop-file.md). Earlier TypeScript clients and SDK programs were not run. |
@@ -25,7 +30,18 @@ Most runs shared a saturated machine, so they say nothing about deadlines.
 ## The fixes' cost at peak
 
 [Three alternating pairs](where-time-goes.md) of `peak.toml` compared 0.4.0 with `0c56edde`. The worst p99 was 813 to 1,049 ms against 783 to 1,057, and the replicas' CPU time 2,534 to 2,627 s against 2,562 to 2,666.
-Three earlier pairs on a contended host had 2,324 to 2,645 s against 2,280 to 2,687. **Later fixes were not timed:** the voters' check of deadlines, the budgets of reads, and the scrub of ID runs.
+Three earlier pairs on a contended host had 2,324 to 2,645 s against 2,280 to 2,687.
+
+Three pairs on 32 cores compared 0.4.0 with `bf16f96c`, which has all fixes but one correction of a status query. No run had a refusal or a violation.
+
+| pair | worst p99 in ms, 0.4.0 | now | replicas' CPU time in s, 0.4.0 | now | seconds that the host withheld, 0.4.0 | now |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1,389 | 1,292 | 2,676 | 2,611 | 78 | 14 |
+| 2 | 1,597 | 1,331 | 2,511 | 2,624 | 99 | 8 |
+| 3 | 1,000 | 961 | 2,549 | 2,571 | 3 | 2 |
+
+The median CPU time is 2% higher, within 0.4.0's range. Only the third pair compares latencies fairly.
+`peak.toml` has no reservations or archives, so **the checks of deadlines, the polls of other regions' clocks and the scrub of ID runs were not timed.**
 
 ## Not started
 
@@ -71,7 +87,7 @@ By reading, unless one says that it was seen.
 - A batch's binding hash counts typographic punctuation. Removing it from details may equate different names in GBK or Shift-JIS.
 - Seen: each repetition of a large pacs.004 redoes the earlier pages, so 16,000 returns needed seven attempts. Each first follow-up by `TxId` alone searches all banks.
 - Seen: 3,000 reservations of a pacs.008 took 4.6 s against 1.8 s, because each makes a read. A camt.054 of 3,000 commits took 30 s against 10 s for the feed.
-- Seen once, on shared cores: `ReadAfterRestartTest` failed in its set-up, and passed alone.
+- Seen once each, on shared cores, and not traced: `ReadAfterRestartTest` failed in its set-up, and a gateway's camt.054 was empty after 30 s in `Iso20022Test.returnsOncePerReturnId`. Each passed in its next run.
 
 **Ordering**
 
@@ -86,3 +102,4 @@ By reading, unless one says that it was seen.
 - After an earlier retirement, `status --wait` fails during a rolling upgrade until each upgraded voter has read its disk back.
 - Seen once: `member remove` printed nothing for two minutes while all voters were incomplete.
 - Seen in the simulator: a learner that was down during its cancellation still reported its role, and no release, 20 s after its start.
+- Seen once, beside many other local networks: `dev up` found the port that it had reserved for its bootstrap service in use.
