@@ -12,7 +12,7 @@ Most runs shared a saturated machine, so they say nothing about deadlines.
 | The reproducer of each fixed bug | It passed after its fix. Most were not repeated on 0.4.0 under the same load, and on busy cores a few can miss their bug. |
 | All 230 reproducers, 137 on `7f186744` and the rest on `6ce7d64e` | 215 passed at their first attempt. Eleven failed in their set-up, and passed in a second or third attempt on more cores. The next four rows have the others. |
 | A quorum with syncs of 2 s, after its leader's crash | **One run stalled for 11.2 s.** Then, side by side, 0.4.0 stalled for 8.6 s, `7f186744` for 7.6 s and `e06f22c0` for 5.0 s. |
-| `workloads/faults/lost-disks.toml` on 3 cores | **It violated P6 and P8,** while the host withheld about 40% of the CPU time. It needs idle cores, and had no control. |
+| `workloads/faults/lost-disks.toml` on 3 cores | **It violated P6 and P8,** while the host withheld about 40% of the CPU time. A second run failed too, with 3,295 violations, and so did 0.4.0 beside it, with 5,369. The script needs idle cores, which no run had. |
 | A liar's false view during a cancellation | All 20 attempts were right, but the script reached its limit of 600 s. |
 | An alert after replacements | Its first attempt lacked Prometheus. The second passed. |
 | An upgrade from 0.4.0, one replica at a time under load, with reservations and a moved bank, then rules 5 | 3,793 replies matched the ledger. It preceded the fixes of the archive and the clients. |
