@@ -82,7 +82,6 @@ By reading, unless one says that it was seen.
 
 **Payments and clients**
 
-- A void payment's own UETR may be restored as a derived ID.
 - A foreign numeric `ClrSysRef` that later becomes a real position may turn a resend into `AM05`.
 - A batch's binding hash counts typographic punctuation. Removing it from details may equate different names in GBK or Shift-JIS.
 - Seen: each repetition of a large pacs.004 redoes the earlier pages, so 16,000 returns needed seven attempts. Each first follow-up by `TxId` alone searches all banks.

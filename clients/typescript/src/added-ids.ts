@@ -4,16 +4,19 @@ import { Batcher } from "./batcher.js";
 import { decodeTransferEntry } from "./entry.js";
 import { useFile } from "./id-log.js";
 import type { Outcome } from "./submission.js";
-import { createItem, Kind, listKeys, NO_CONTENT, type Item } from "./transfer.js";
+import { createItem, Kind, listKeys, listUetrs, NO_CONTENT, type Item } from "./transfer.js";
 
-/** A recovery count, a bank ID, an added ID, whether it is a UETR, and the first entry's keys and position. */
-const LINE = /^(\d+) (\d+) ([0-9a-f]{32}) (true|false) ([0-9a-f]{32}) ([0-9a-f]{32}) (\d+);$/gm;
+/**
+ * A recovery count, a bank ID, an added ID and the first entry's ID, each with whether it is a UETR,
+ * and that entry's alternate ID and position.
+ */
+const LINE =
+  /^(\d+) (\d+) ([0-9a-f]{32}) (true|false) ([0-9a-f]{32}) (true|false) ([0-9a-f]{32}) (\d+);$/gm;
 
 interface Link {
   firstId: string;
   /** The first entry's alternate ID, or else its ID. */
   firstAlternateId: string;
-  isUetr: boolean;
   isKept: boolean;
 }
 
@@ -24,6 +27,9 @@ interface Link {
 export class AddedIds {
   private readonly earlierLinks = new Map<string, Link>();
   private readonly idsByVoidId = new Map<string, string[]>();
+  /** The other key of each void first entry that has two. */
+  private readonly otherIdsByVoidId = new Map<string, string>();
+  private readonly uetrs = new Set<string>();
   private readonly writes = new Batcher((lines: string[]) => this.appendLines(lines));
 
   constructor(
@@ -33,21 +39,28 @@ export class AddedIds {
   ) {
     const hasLinks = firstVoidPositions.length > 0 && existsSync(path);
     const text = hasLinks ? readFileSync(path, "latin1") : "";
-    for (const [, count, bank, addedId, isUetr, firstId, alternateId, position] of text.matchAll(
-      LINE,
-    )) {
+    for (const line of text.matchAll(LINE)) {
+      const [, count, bank, addedId, isUetr, firstId, isFirstUetr, alternateId, position] = line;
       const laterVoids = firstVoidPositions.slice(Number(count));
       const isKept = laterVoids.every((firstVoid) => BigInt(position!) < firstVoid);
       if (laterVoids.length > 0 && Number(bank) === bankId) {
         this.earlierLinks.set(addedId!, {
           firstId: firstId!,
           firstAlternateId: alternateId!,
-          isUetr: isUetr === "true",
           isKept,
         });
+        if (isUetr === "true") {
+          this.uetrs.add(addedId!);
+        }
+        if (isFirstUetr === "true") {
+          this.uetrs.add(firstId!);
+        }
       }
     }
     for (const [id, { firstId, firstAlternateId, isKept }] of this.earlierLinks) {
+      if (!isKept && firstId !== firstAlternateId) {
+        this.otherIdsByVoidId.set(firstId, firstAlternateId).set(firstAlternateId, firstId);
+      }
       for (const voidId of isKept ? [] : [firstId, firstAlternateId]) {
         const ids = this.idsByVoidId.get(voidId) ?? [];
         this.idsByVoidId.set(voidId, [...new Set([...ids, id, firstId, firstAlternateId])]);
@@ -56,25 +69,40 @@ export class AddedIds {
   }
 
   /**
-   * Returns a resend for each added ID, unless `item` has a key of the first entry. Its alternate ID
-   * is the payment's, so it moves money only if that is void and not yet repeated.
+   * Returns a resend for each added ID, unless `item` has a key of the first entry. Its other key is
+   * the payment's, so it moves money only if that is void and not yet repeated. A sole key of a void
+   * first entry gets that entry's other key. Each request of a payment with three keys thus has two,
+   * and any two requests share one.
    */
   listLinks(item: Item): Item[] {
     const keys = listKeys(item);
     return keys.flatMap((id) => {
       const link = this.earlierLinks.get(id);
-      return link && !keys.includes(link.firstId) && !keys.includes(link.firstAlternateId)
-        ? [
-            {
-              ...item,
-              id,
-              alternateId: link.firstId,
-              hasDerivedId: !link.isUetr,
-              reusedTxIdKey: undefined,
-            },
-          ]
-        : [];
+      if (link && !keys.includes(link.firstId) && !keys.includes(link.firstAlternateId)) {
+        return this.createLink(item, id, link.firstId);
+      }
+      const otherId = this.otherIdsByVoidId.get(id);
+      return otherId !== undefined && keys.length === 1 ? this.createLink(item, id, otherId) : [];
     });
+  }
+
+  /**
+   * Returns `item` under two keys of its payment. The logged UETR is the ID, so that it excludes
+   * another UETR again, unless `item` has its own: the link could then pay an item whose outcome is
+   * a conflict.
+   */
+  private createLink(item: Item, id: string, otherId: string): Item {
+    const isUetr = this.uetrs.has(id);
+    const isSwapped = !isUetr && listUetrs(item).length === 0 && this.uetrs.has(otherId);
+    return {
+      ...item,
+      id: isSwapped ? otherId : id,
+      alternateId: isSwapped ? id : otherId,
+      hasDerivedId: !isUetr && !isSwapped,
+      reusedTxIdKey: undefined,
+      // A link has a key of a logged payment, so it is no unrecorded resend of an earlier release.
+      confirmNew: true,
+    };
   }
 
   /** Returns a cancellation for each ID that was added to a kept payment. It becomes a duplicate entry. */
@@ -93,11 +121,8 @@ export class AddedIds {
       .map((id) => this.createCancellation(id, keys.at(-1)!));
   }
 
-  private createCancellation(id: string, alternateId: string): Item {
-    return {
-      ...createItem({ ...NO_CONTENT, id, alternateId, confirmNew: true }, Kind.Cancellation),
-      hasDerivedId: !this.earlierLinks.get(id)?.isUetr,
-    };
+  private createCancellation(id: string, otherId: string): Item {
+    return this.createLink(createItem({ ...NO_CONTENT, id }, Kind.Cancellation), id, otherId);
   }
 
   /** Returns once the IDs that `items` have added, by their `outcomes`, are durable. */
@@ -108,11 +133,12 @@ export class AddedIds {
         return [];
       }
       const first = decodeTransferEntry(outcome.range.entries[0]!).item;
+      const uetrs = [...listUetrs(item), ...listUetrs(first)];
       return listKeys(item)
         .filter((key) => !listKeys(first).includes(key))
         .map(
           (key) =>
-            `${key} ${key === item.id && !item.hasDerivedId} ${first.id} ${first.alternateId ?? first.id} ${outcome.position};`,
+            `${key} ${uetrs.includes(key)} ${first.id} ${uetrs.includes(first.id)} ${first.alternateId ?? first.id} ${outcome.position};`,
         );
     });
     if (lines.length > 0) {

@@ -9,7 +9,7 @@ import {
   ResultCode,
   type TransferEntry,
 } from "./entry.js";
-import { isPlain, Kind, listKeys, NO_CONTENT, type Item } from "./transfer.js";
+import { isPlain, Kind, listKeys, listUetrs, NO_CONTENT, type Item } from "./transfer.js";
 
 export type Resolution<Entry> =
   | { status: "saved" | "conflict"; entry: Entry }
@@ -233,10 +233,6 @@ function followKey<Entry extends TransferEntry>(
     lastKey = nextKey;
     source = entry.item;
   }
-}
-
-function listUetrs({ id, alternateId, hasDerivedId }: Item): string[] {
-  return alternateId === undefined || hasDerivedId ? [] : [id];
 }
 
 /**

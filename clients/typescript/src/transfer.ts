@@ -131,6 +131,10 @@ export function listKeys({ id, alternateId }: Item): string[] {
   return alternateId === undefined ? [id] : [id, alternateId];
 }
 
+export function listUetrs({ id, alternateId, hasDerivedId }: Item): string[] {
+  return alternateId === undefined || hasDerivedId ? [] : [id];
+}
+
 /** Returns whether a bank that has not migrated can submit `item`. */
 export function isPlain(item: Item): boolean {
   return item.kind === Kind.Payment && !item.hasFileHash && computeFlags(item) === 0;

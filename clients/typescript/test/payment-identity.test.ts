@@ -5,6 +5,7 @@ import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, beforeEach, test, type TestContext } from "node:test";
+import { AddedIds } from "../src/added-ids.js";
 import { Cluster } from "../src/cluster.js";
 import { encodeI64, encodeUnsigned } from "../src/codec.js";
 import { computeContentDigest } from "../src/content.js";
@@ -125,6 +126,59 @@ for (const isAddedFirst of [false, true]) {
     assert.equal(region.paymentCount, 2);
   });
 }
+
+/** Records the UETR `first` with two alternate IDs, and voids both entries. */
+async function voidPaymentWithThreeIds(): Promise<void> {
+  for (const alternateId of [second, third]) {
+    assert.equal(await submitPayment(first, { alternateId }), "saved 0");
+  }
+  await client.close();
+  region.ledger.clear();
+  region.paymentCount = 0;
+  client = region.openRecoveredClient();
+}
+
+const KEY_SETS = [[first], [second], [third], [first, second], [first, third]] as const;
+for (const [firstIndex, firstKeys] of KEY_SETS.entries()) {
+  for (const [secondIndex, secondKeys] of KEY_SETS.entries()) {
+    test(`pays a void payment once if key set ${firstIndex} is interrupted before key set ${secondIndex}`, async (context) => {
+      await voidPaymentWithThreeIds();
+      context.mock.method(AddedIds.prototype, "listRepeatedLinks", () => []);
+
+      for (const [id, alternateId] of [firstKeys, secondKeys]) {
+        assert.equal(await submitPayment(id, { alternateId }), "saved 0");
+      }
+
+      assert.equal(region.paymentCount, 1);
+    });
+  }
+}
+
+for (const isAdded of [false, true]) {
+  test(`the restored UETR of a void payment excludes another, isAdded=${isAdded}`, async () => {
+    await voidPaymentWithThreeIds();
+    assert.equal(await submitPayment(isAdded ? third : second), "saved 0");
+
+    for (const alternateId of [second, third]) {
+      assert.equal(await submitPayment(randomUUID(), { alternateId }), "conflict 0");
+    }
+  });
+}
+
+test("reports no conflict for a new UETR whose link has paid a void payment", async () => {
+  await voidPaymentWithThreeIds();
+
+  assert.equal(await submitPayment(randomUUID(), { alternateId: third }), "saved 0");
+  assert.equal(region.paymentCount, 1);
+});
+
+test("repeats a void payment of a bank with history by one ID without a resend index", async () => {
+  await voidPaymentWithThreeIds();
+  region.hasBankStartedMigrated = false;
+
+  assert.equal(await submitPayment(first), "saved 0");
+  assert.equal(region.paymentCount, 1);
+});
 
 test("restores the void added IDs of one payment in the ledger", async () => {
   const addedIds = [second, "0c".repeat(16)];

@@ -172,10 +172,11 @@ public final class BankClient extends AccountReader {
             getBankId(),
             transfer,
             keyPolicy,
-            (linked, policy) ->
+            resendCheck,
+            (linked, policy, check) ->
                 core.getSubmitter()
                     .submitWhile(
-                        bank, linked, policy, resendCheck, deadlineNanos, sendCondition, openCall));
+                        bank, linked, policy, check, deadlineNanos, sendCondition, openCall));
   }
 
   /**
@@ -215,9 +216,10 @@ public final class BankClient extends AccountReader {
             getBankId(),
             transfer,
             keyPolicy,
-            (linked, policy) ->
+            resendCheck,
+            (linked, policy, check) ->
                 core.getSubmitter()
-                    .cancel(bank, linked, policy, resendCheck, deadlineNanos, openCall));
+                    .cancel(bank, linked, policy, check, deadlineNanos, openCall));
   }
 
   /** Reads the bank's migration and key policy. */
@@ -294,8 +296,10 @@ public final class BankClient extends AccountReader {
             entries ->
                 CompletableFuture.allOf(
                     links.stream()
-                        .filter(link -> !entries.containsKey(link.id()))
-                        .filter(link -> entries.containsKey(link.alternateId()))
+                        .filter(
+                            link ->
+                                entries.containsKey(link.id())
+                                    != entries.containsKey(link.alternateId()))
                         .map(link -> submit(link).thenAccept(BankClient::requireRecordedLink))
                         .toArray(CompletableFuture[]::new)));
   }
@@ -378,13 +382,14 @@ public final class BankClient extends AccountReader {
             getBankId(),
             transfer,
             keyPolicy,
-            (linked, policy) ->
+            resendCheck,
+            (linked, policy, check) ->
                 core.getSubmitter()
                     .submit(
                         bank,
                         linked,
                         policy,
-                        resendCheck,
+                        check,
                         deadlineNanos,
                         isResubmission,
                         openCall));

@@ -70,6 +70,7 @@ class RecoveredBankTest {
       assertSuccess(submitPayment(old, "--tx-id=T2"));
       assertSuccess(submitPayment(old, "--tx-id=T4"));
       assertSuccess(submitPayment(old, "--id=" + new UUID(1, 3)));
+      assertSuccess(submitPayment(old, "--id=" + new UUID(7, 6)));
       assertSuccess(submitPayment(old, "--tx-id=KEPT", "--id=" + new UUID(1, 4)));
       assertSuccess(submitAsResender(old, "resender", "--tx-id=R1"));
       assertSuccess(submitAsResender(old, "resender", "--id=" + new UUID(4, 2)));
@@ -111,6 +112,15 @@ class RecoveredBankTest {
       assertSuccess(submitPayment(old, "--tx-id=TWO", "--id=" + new UUID(7, 1)));
       assertSuccess(submitPayment(old, "--tx-id=ALTERNATE", "--id=" + new UUID(7, 2)));
       assertSuccess(submitPayment(old, "--tx-id=ADDED", "--id=" + new UUID(7, 2)));
+      assertSuccess(submitPayment(old, "--tx-id=THREE", "--id=" + new UUID(7, 3)));
+      assertSuccess(submitPayment(old, "--id=THREE"));
+      for (String transactionId : List.of("FOUR-1", "FOUR-2", "FOUR-3")) {
+        assertSuccess(submitPayment(old, "--tx-id=" + transactionId, "--id=" + new UUID(7, 4)));
+      }
+      for (String transactionId : List.of("UETR-1", "UETR-2")) {
+        assertSuccess(submitPayment(old, "--tx-id=" + transactionId, "--id=" + new UUID(7, 5)));
+      }
+      assertSuccess(submitPayment(old, "--tx-id=UETR-3", "--id=" + new UUID(7, 6)));
       recordBinding(old, new UUID(6, 2));
       settleGroup(old, "lost");
       assertSuccess(runAs(old, "other", "bank", "migrate", "--uetr-only"));
@@ -218,16 +228,49 @@ class RecoveredBankTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "The two requests share no key; see journal/bugs/void-payment-added-id-paid-twice.md.",
-      withExceptions = AssertionError.class)
   void paysAVoidPaymentOnceIfRepeatsByItsAlternateAndItsAddedIdOverlap() throws IOException {
     assertThat(
             countPaymentsOfOverlappingRepeats(
                 PaymentKeys.createForTransaction(null, "ALTERNATE"),
                 PaymentKeys.createForTransaction(null, "ADDED")))
         .isEqualTo(1);
+  }
+
+  @Test
+  void paysAVoidPaymentOnceIfRepeatsByItsUetrAndByItsOtherTwoIdsOverlap() throws IOException {
+    assertThat(
+            countPaymentsOfOverlappingRepeats(
+                PaymentKeys.createForTransaction(new UUID(7, 3), null),
+                PaymentKeys.parseId("THREE")))
+        .isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "The two requests share no key; see journal/bugs/void-payment-added-id-paid-twice.md.",
+      withExceptions = AssertionError.class)
+  void paysAVoidPaymentOnceIfRepeatsByDisjointPairsOfItsFourIdsOverlap() throws IOException {
+    assertThat(
+            countPaymentsOfOverlappingRepeats(
+                PaymentKeys.createForTransaction(new UUID(7, 4), "FOUR-2"),
+                new PaymentKeys(
+                    PaymentKeys.deriveFromTransactionId("FOUR-1"),
+                    PaymentKeys.deriveFromTransactionId("FOUR-3"),
+                    /* hasDerivedId= */ true)))
+        .isEqualTo(1);
+  }
+
+  /** The first payment is void, and the second is kept without the resend that added its TxId. */
+  @ParameterizedTest
+  @ValueSource(strings = {"UETR-1", "UETR-3"})
+  void restoredUetrExcludesAnother(String transactionId) {
+    assertSuccess(submitPayment(next, "--tx-id=" + transactionId));
+
+    CommandResult other =
+        submitPayment(next, "--tx-id=" + transactionId, "--id=" + UUID.randomUUID());
+
+    assertThat(other.toString()).contains("Conflict");
   }
 
   /**
@@ -261,6 +304,7 @@ class RecoveredBankTest {
 
   private static Transfer createPayment(PaymentKeys keys) {
     return new Transfer(keys.id(), 1, 2, 100, "EUR", new byte[0])
+        .withAlternateId(keys.alternateId())
         .withDerivedId(keys.hasDerivedId());
   }
 

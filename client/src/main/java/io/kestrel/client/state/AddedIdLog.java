@@ -34,10 +34,16 @@ public final class AddedIdLog {
    * @param firstId the ID of its first entry
    * @param firstAlternateId the alternate ID of that entry, or else its ID
    * @param isUetr whether the added ID is its UETR, of which it can have only one
+   * @param isFirstIdUetr whether the first entry or the resend had {@code firstId} as its UETR
    * @param firstPosition the position of its first entry, or {@link Entry#NO_POSITION} if a
    *     recovery has voided that
    */
-  public record Link(UUID firstId, UUID firstAlternateId, boolean isUetr, long firstPosition) {}
+  public record Link(
+      UUID firstId,
+      UUID firstAlternateId,
+      boolean isUetr,
+      boolean isFirstIdUetr,
+      long firstPosition) {}
 
   private static final String UUID_PATTERN = "([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})";
   private static final Pattern LINE =
@@ -48,7 +54,7 @@ public final class AddedIdLog {
               + UUID_PATTERN
               + " "
               + UUID_PATTERN
-              + " (true|false) ([0-9]{1,18})");
+              + " (true|false) (true|false) ([0-9]{1,18})");
 
   private static final int MAX_APPEND_BYTES = 8000;
 
@@ -72,7 +78,7 @@ public final class AddedIdLog {
           Matcher fields = LINE.matcher(line);
           // An interrupted append leaves a partial line, whose outcome was not reported.
           if (fields.matches() && Integer.parseInt(fields.group(1)) < recoveryCount) {
-            long position = Long.parseLong(fields.group(7));
+            long position = Long.parseLong(fields.group(8));
             boolean isKept =
                 position < genesis.getFirstVoidPosition(Integer.parseInt(fields.group(1)));
             linksByKey.put(
@@ -82,6 +88,7 @@ public final class AddedIdLog {
                     UUID.fromString(fields.group(4)),
                     UUID.fromString(fields.group(5)),
                     Boolean.parseBoolean(fields.group(6)),
+                    Boolean.parseBoolean(fields.group(7)),
                     isKept ? position : Entry.NO_POSITION));
           }
         }
@@ -104,6 +111,8 @@ public final class AddedIdLog {
             + link.firstAlternateId()
             + " "
             + link.isUetr()
+            + " "
+            + link.isFirstIdUetr()
             + " "
             + link.firstPosition());
   }
