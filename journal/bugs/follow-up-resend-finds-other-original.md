@@ -24,8 +24,13 @@ An independent, model-run test showed that a binding under an unlisted branch is
 The agent's key now has the head office, and every reservation counts (`answerUnderABranchHoldsNoOtherBanksEqualTxId`, `unboundAnswerThatNamesThePayeeInAnotherWayCommitsNoReservationOfTheBicsNewBank`).
 After a change of the directory, an answer by `TxId` alone can still be held until it names the position, if another bank's equal `TxId` was answered under the same head office, or under an unlisted BIC beside a listed member ID.
 
-**What remains.** A late or failed answer of 0.4.0 to a reservation that this release or a JSON call made leaves nothing that a resend with a new `MsgId` can find. Holding for every unanswered reservation would not be confined to 0.4.0. `Iso20022Test.failedUnboundAnswerCommitsNoReservationOfTheBicsNewBank` is expected to fail.
+**Fourth fix.** No key leads from a reservation that this release or a JSON call made to a late or failed answer of 0.4.0. Only the payee's feed has that entry, and `kestrel bank migrate` reads that feed as a step of the upgrade.
+It now records a marker for each reservation with such an answer, and the hold applies to a marked reservation that had no binding. An unanswered reservation holds nothing, and neither does a failed pacs.002 of this release.
+
+**What remains.** Before that step, such a resend can still end the new bank's reservation. The resolver would have to scan the feed from the old reservation on, for each first answer whose `TxId` another bank has left unanswered, and a busy bank's scan outlasts a call's deadline.
+Holding all of those answers instead would stop banks whose `TxId`s are counters. `Iso20022Test.failedUnboundAnswerCommitsNoReservationOfTheBicsNewBank` is expected to fail.
 
 **Cost.** One more entry and one more round of ordering for each transaction of a pacs.004 or pacs.002. One by `TxId` alone, a refused one and a failed match take at least one more read, and are `PDNG` until f + 1 voters of the home have this release.
+`bank migrate` adds one entry for each reservation with a failed answer, and also reads the feed of a bank that keys on UETRs alone.
 
-**Test.** `Iso20022Test.repeatedFollowUpsKeepTheirOriginalsAfterTheBicMoves`, `unboundAnswerCommitsNoOtherBanksReservationAfterTheBicMoves`, `unboundAnswerCommitsNoReservationThatTheBicsNewBankMadeSince`, `unboundReturnActsOnNoLaterPaymentOfTheBicsNewBank` and `rewordedFollowUpsActOnNoOtherBanksPaymentAfterTheBicMoves`.
+**Test.** `Iso20022Test.repeatedFollowUpsKeepTheirOriginalsAfterTheBicMoves`, `unboundAnswerCommitsNoOtherBanksReservationAfterTheBicMoves`, `unboundAnswerCommitsNoReservationThatTheBicsNewBankMadeSince`, `failedUnboundAnswerCommitsNoReservationOfTheBicsNewBankAfterTheUpgradeStep`, `reservationWithoutAnUnboundAnswerHoldsNoOtherBanksEqualTxId`, `unboundReturnActsOnNoLaterPaymentOfTheBicsNewBank` and `rewordedFollowUpsActOnNoOtherBanksPaymentAfterTheBicMoves`.

@@ -605,33 +605,67 @@ class Iso20022Test {
         "PDNG RC01");
   }
 
-  /** The commit fails, and has no binding, like that of release 0.4.0 for another MsgId. */
+  @Test
+  void failedUnboundAnswerCommitsNoReservationOfTheBicsNewBankAfterTheUpgradeStep()
+      throws IOException {
+    String answer = failAnswerAndMoveBic("MARKED", "EMEM");
+
+    assertThat(network.runAsBank(2, "bank", "migrate").exitCode()).isZero();
+
+    assertFile(2, answer, 1, "PDNG RC01");
+  }
+
   @Test
   @ExpectedToFail(
-      value = "No key leads from a reservation to a failed commit of it.",
+      value = "Before 'bank migrate', no key leads from a reservation to a failed commit of it.",
       withExceptions = AssertionError.class)
   void failedUnboundAnswerCommitsNoReservationOfTheBicsNewBank() throws IOException {
-    network.executeCommand(List.of(createEntry(4, "EEEEDEF0", 400L)));
+    assertFile(2, failAnswerAndMoveBic("FAILED", "EEEE"), 1, "PDNG RC01");
+  }
+
+  /**
+   * A commit of bank 4's reservation fails, and has no binding, like that of release 0.4.0 for
+   * another MsgId. Bank 1 then gets the BIC, and reserves under the same TxId. Returns the resend.
+   */
+  private String failAnswerAndMoveBic(String transactionId, String bankCode) throws IOException {
+    network.executeCommand(List.of(createEntry(4, bankCode + "DEF0", 400L)));
     String payment =
-        addTransactionId(createMessage("pacs008", UUID.randomUUID()), "FAILED")
+        addTransactionId(createMessage("pacs008", UUID.randomUUID()), transactionId)
             .replaceAll("<UETR>.*", "")
-            .replace("AAAA", "EEEE");
+            .replace("AAAA", bankCode);
     String position =
         listValues(assertFile(4, payment, 0, "ACSP", "--reserve-for=1h"), "ClrSysRef").getFirst();
     network.runAsBank(2, "reservation", "commit", position, "--amount=11.00");
     network.executeCommand(
         List.of(
-            createEntry(4, "EEEEDEF1", 400L),
-            createEntry(1, "AAAADEF0 USABA:011104238 EEEEDEF0", 100L, 101L)));
+            createEntry(4, bankCode + "DEF1", 400L),
+            createEntry(1, "AAAADEF0 USABA:011104238 " + bankCode + "DEF0", 100L, 101L)));
+    assertFile(1, payment, 0, "ACSP", "--reserve-for=1h");
+    return createMessage("pacs002", UUID.randomUUID())
+        .replaceAll("<OrgnlTxId>.*", "<OrgnlTxId>" + transactionId + "</OrgnlTxId>")
+        .replace("AAAA", bankCode);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UNANSWERED,false", "LATE,true"})
+  void reservationWithoutAnUnboundAnswerHoldsNoOtherBanksEqualTxId(
+      String transactionId, boolean hasBoundFailure) throws IOException {
+    String payment =
+        addTransactionId(createMessage("pacs008", UUID.randomUUID()), transactionId)
+            .replaceAll("<UETR>.*", "");
+    String answer =
+        createMessage("pacs002", UUID.randomUUID())
+            .replaceAll("<OrgnlTxId>.*", "<OrgnlTxId>" + transactionId + "</OrgnlTxId>");
+    assertFile(3, payment.replace("AAAA", "CCCC"), 0, "ACSP", "--reserve-for=1h");
+    if (hasBoundFailure) {
+      assertFile(2, answer.replace("AAAA", "CCCC").replace("ACCP", "RJCT"), 0, "RJCT MS03");
+      assertFile(2, answer.replace("AAAA", "CCCC"), 1, "RJCT MS03");
+    }
+    assertThat(network.runAsBank(2, "bank", "migrate").exitCode()).isZero();
+    network.executeCommand(List.of(createEntry(4, transactionId.substring(0, 4) + "DEF0", 400L)));
     assertFile(1, payment, 0, "ACSP", "--reserve-for=1h");
 
-    assertFile(
-        2,
-        createMessage("pacs002", UUID.randomUUID())
-            .replaceAll("<OrgnlTxId>.*", "<OrgnlTxId>FAILED</OrgnlTxId>")
-            .replace("AAAA", "EEEE"),
-        1,
-        "PDNG RC01");
+    assertFile(2, answer, 0, "ACSC");
   }
 
   @Test

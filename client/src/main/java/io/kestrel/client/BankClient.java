@@ -218,8 +218,7 @@ public final class BankClient extends AccountReader {
             keyPolicy,
             resendCheck,
             (linked, policy, check) ->
-                core.getSubmitter()
-                    .cancel(bank, linked, policy, check, deadlineNanos, openCall));
+                core.getSubmitter().cancel(bank, linked, policy, check, deadlineNanos, openCall));
   }
 
   /** Reads the bank's migration and key policy. */
@@ -385,14 +384,7 @@ public final class BankClient extends AccountReader {
             resendCheck,
             (linked, policy, check) ->
                 core.getSubmitter()
-                    .submit(
-                        bank,
-                        linked,
-                        policy,
-                        check,
-                        deadlineNanos,
-                        isResubmission,
-                        openCall));
+                    .submit(bank, linked, policy, check, deadlineNanos, isResubmission, openCall));
   }
 
   private static void requireUnreservedKeys(Transfer transfer) {

@@ -145,8 +145,8 @@ record OriginalResolver(
 
   /**
    * The ID of a pacs.002 depends on its MsgId, so any answer to {@code other} without a binding may
-   * be this one. A late or failed answer leaves no entry that leads from the reservation, so it is
-   * assumed for each reservation that a message of release 0.4.0 made.
+   * be this one. A late or failed answer is found only once {@code bank migrate} has recorded its
+   * marker, so it is also assumed for each reservation that a message of release 0.4.0 made.
    */
   private boolean mayHaveNamedPayment(
       UUID agentKey, TransferReceipt other, @Nullable TransferReceipt current) {
@@ -158,6 +158,11 @@ record OriginalResolver(
         || current == null
         || other.getResult() != ResultCode.RESERVED) {
       return false;
+    }
+    UUID markerKey = FailedAnswers.deriveMarkerKey(other.getPosition(), other.getTransfer().id());
+    TransferReceipt marker = incoming.ledger().findEntries(List.of(markerKey)).get(markerKey);
+    if (marker != null && !hasListedBinding(other, marker.getPosition())) {
+      return true;
     }
     TransferReceipt end = incoming.readLatestEntry(other);
     if (end.getTransfer().getKind().isSubmittedByPayee()) {

@@ -87,9 +87,7 @@ public final class BankMigrateCommand implements Callable<Integer> {
       long position = identity.migrationPosition();
       Path directory = position == 0 ? null : buildIndex(connection, position);
       Path resendIndexFile = directory == null ? null : writeResendIndex(connection, directory);
-      if (policy != KeyPolicy.UETR_ONLY) {
-        linkHistory(connection);
-      }
+      linkHistory(connection, policy);
       output.print(
           new Result(bank.getBankId(), position, policy.getName(), directory, resendIndexFile),
           directory == null
@@ -148,7 +146,7 @@ public final class BankMigrateCommand implements Callable<Integer> {
   }
 
   /** Entries that follow the ledger's current size are not read, so a busy bank's scan ends. */
-  private void linkHistory(ProfileConnection connection) {
+  private void linkHistory(ProfileConnection connection, KeyPolicy policy) {
     BankClient bank = connection.getBank().withConfirmedNew();
     HistoryLinker linker =
         new HistoryLinker(
@@ -163,8 +161,12 @@ public final class BankMigrateCommand implements Callable<Integer> {
           Staleness.requireCurrent(page);
           return;
         }
-        linker.linkEntries(
-            page.value().stream().filter(entry -> entry.getBankId() == bank.getBankId()).toList());
+        List<TransferReceipt> ownEntries =
+            page.value().stream().filter(entry -> entry.getBankId() == bank.getBankId()).toList();
+        if (policy != KeyPolicy.UETR_ONLY) {
+          linker.linkEntries(ownEntries);
+        }
+        linker.markFailedAnswers(ownEntries);
         position = page.value().getLast().getPosition() + 1;
         progress.update(Math.min(position, endPosition), endPosition);
       }

@@ -5,6 +5,7 @@ import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.HexadecimalTxIds;
+import io.kestrel.paymentfiles.FailedAnswers;
 import io.kestrel.paymentfiles.TransferIds;
 import io.kestrel.protocol.transfer.LegacyClaims;
 import io.kestrel.protocol.transfer.Transfer;
@@ -18,8 +19,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Records the keys that earlier releases left open, and that no client can derive from a resend.
- * Each is a cancellation with one recorded key, which becomes a duplicate entry. A repeat records
+ * Records the keys that earlier releases left open, and that no client can derive from a resend. A
+ * link is a cancellation with one recorded key, which becomes a duplicate entry. A repeat records
  * nothing.
  */
 public record HistoryLinker(
@@ -34,6 +35,18 @@ public record HistoryLinker(
         || HexadecimalTxIds.recordCancellations(streamUetrLinks(transfers), submitter) != null) {
       throw new CommandFailure(
           "a link to an earlier payment has no receipt; run the command again");
+    }
+  }
+
+  /**
+   * Records the {@link FailedAnswers} among {@code entries}, and throws like {@link #linkEntries}.
+   */
+  public void markFailedAnswers(List<TransferReceipt> entries) {
+    Stream<Transfer> markers =
+        entries.stream().flatMap(entry -> Stream.ofNullable(FailedAnswers.createMarker(entry)));
+    if (HexadecimalTxIds.recordCancellations(markers, submitter) != null) {
+      throw new CommandFailure(
+          "the marker of a failed answer to a reservation has no receipt; run the command again");
     }
   }
 

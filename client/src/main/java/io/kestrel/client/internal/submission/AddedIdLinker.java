@@ -128,11 +128,7 @@ public final class AddedIdLinker {
 
   /** Passes {@code sender} each lost link of the transfer, and then the transfer itself. */
   public CompletableFuture<Outcome> submitLinked(
-      int bankId,
-      Transfer transfer,
-      KeyPolicy keyPolicy,
-      ResendCheck resendCheck,
-      Sender sender) {
+      int bankId, Transfer transfer, KeyPolicy keyPolicy, ResendCheck resendCheck, Sender sender) {
     // A cancellation with a reference is a record, such as a follow-up's binding, and no payment.
     boolean isRecord =
         transfer.getKind() == TransferKind.CANCELLATION && transfer.reference().length > 0;
@@ -145,7 +141,9 @@ public final class AddedIdLinker {
             : listIds(transfer);
     CompletableFuture<Outcome> result =
         submitAfterLinks(
-            listLinks(bankId, transfer, ids), sender, () -> sender.sendTransfer(transfer, keyPolicy, resendCheck));
+            listLinks(bankId, transfer, ids),
+            sender,
+            () -> sender.sendTransfer(transfer, keyPolicy, resendCheck));
     if (!keysByVoidKey.isEmpty()) {
       result = result.thenCompose(outcome -> restoreAddedKeys(bankId, ids, outcome, sender));
     }
@@ -159,10 +157,7 @@ public final class AddedIdLinker {
    * payment is saved whether or not they are.
    */
   private CompletableFuture<Outcome> restoreAddedKeys(
-      int bankId,
-      List<UUID> ids,
-      Outcome outcome,
-      Sender sender) {
+      int bankId, List<UUID> ids, Outcome outcome, Sender sender) {
     if (!(outcome instanceof Outcome.Saved)) {
       return CompletableFuture.completedFuture(outcome);
     }
@@ -182,9 +177,7 @@ public final class AddedIdLinker {
   }
 
   private static CompletableFuture<Outcome> submitAfterLinks(
-      List<Transfer> links,
-      Sender sender,
-      Supplier<CompletableFuture<Outcome>> submitTransfer) {
+      List<Transfer> links, Sender sender, Supplier<CompletableFuture<Outcome>> submitTransfer) {
     if (links.isEmpty()) {
       return submitTransfer.get();
     }
