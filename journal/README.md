@@ -343,7 +343,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [`status --wait` released a retired region before the read-back of the disks](bugs/status-skips-disk-read-back.md)
 - [A follow-up to one bank acted on another's payment with its UETR](bugs/uetr-overrides-instructed-agent.md)
 - [A void payment was paid again under its first ID, and under its added one](bugs/void-payment-added-id-paid-twice.md)
-- [Restarted voters release a cancelled learner without a read-back](bugs/restart-forgets-cancelled-learner.md)
+- [Restarted voters released a cancelled learner without a read-back](bugs/restart-forgets-cancelled-learner.md)
 
 ## Bugs found after release 0.3.0
 

@@ -74,7 +74,7 @@ The review found these narrower than in 0.4.0, although the earlier sentence was
 
 It judged P7's former wording, without "after every batch", to be mistaken.
 
-Six open bugs have a costly fix, not an impossible one: the hexadecimal reference's conflict, the payments of a mixed request, small heaps, cancelled learners, a hexadecimal `TxId` that this release's SDK pays, and the failed pacs.002 of 0.4.0. None of those fixes was built.
+Five open bugs have a costly fix, not an impossible one: the hexadecimal reference's conflict, the payments of a mixed request, small heaps, a hexadecimal `TxId` that this release's SDK pays, and the failed pacs.002 of 0.4.0. None of those fixes was built.
 
 ## Leads
 

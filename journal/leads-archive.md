@@ -33,7 +33,6 @@ Independent, model-run tests suspected these in 0.4.0 and in the first fixes. Th
 | lead | state |
 | --- | --- |
 | A liar can fill the bucket. | No replica can prevent it: the liar writes with its own key, directly to the store, and replicas must not be able to delete. It needs a quota for each key in the store. Its objects are never read. |
-| [A restart forgets a cancelled learner](bugs/restart-forgets-cancelled-learner.md), which is then released without a read-back. | Confirmed in the simulator. No fix was tried. |
 | A stalled `PutObject` holds one of three threads for up to 10 minutes. | `HttpURLConnection` has no timeout for writes. A shorter limit on the call would fail uploads on thin links. The next voter uploads the range meanwhile. |
 | `GetBalancePart` and `GetSecondFilters` for a hash read up to 336 KB, and are charged 32 bytes. | Only a member can ask, with 8 requests at a time. |
 | After a restart, the repair of a divergence can quarantine the whole history, and so needs twice the disk. | Nothing is lost. It needs proofs from peers below the frontier's peaks, and was not tried. |

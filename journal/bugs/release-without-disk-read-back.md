@@ -8,7 +8,7 @@
 
 **Fix.** `DepartureTracker` keeps durable evidence for each departure. A voter confirms one only after `DiskReadBack` has verified its entries, proofs and irreplaceable ID runs since, or the successor has completed its backfill, which verified the same data. Damage makes it incomplete, and the departing disk is a source of the repair. The scrub now reads the files, not their cached copies.
 
-A learner that is cancelled becomes a departure when it asks for its release, [unless the voters have restarted since](restart-forgets-cancelled-learner.md). For data below the floor it needs its own read-back, since no voter reads the archive for it.
+A learner that is cancelled [starts a read-back](restart-forgets-cancelled-learner.md) when it asks for its release. For data below the floor it needs its own read-back, since no voter reads the archive for it.
 
 **Also.** `StoredHistory` could take its durable size from a flush that began before a repair, and did not notice a repair between two ticks. A flush now counts only while the stores have lost nothing since its start.
 

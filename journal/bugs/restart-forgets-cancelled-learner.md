@@ -1,16 +1,16 @@
-# Restarted voters release a cancelled learner without a read-back
+# Restarted voters released a cancelled learner without a read-back
 
 **Found by** an independent, model-run reading of the [read-back before a release](release-without-disk-read-back.md), and confirmed in the simulator.
 
-**Symptom.** A learner is paused and then cancelled, and the voters restart. One segment then has unnoticed damage on every voter that stores it. The learner resumes and reports that it can be switched off.
-Without the restart it does not. A loss needs damage of the same entries on all those voters, and the learner's disk as the last intact copy.
+**Symptom.** A learner was paused and then cancelled, and the voters restarted. One segment then had unnoticed damage on every voter that stored it. The learner resumed and reported that it could be switched off.
 
-A learner that was killed instead of paused was not released in the 20 s after its start, even with intact disks: it still reported the role of a learner.
+**Cause.** `DepartureTracker` kept a cancelled learner only in memory, and a voter confirmed its history at once to anyone of whose departure it had no record. A snapshot, a ninth cancellation, or an admission and its cancellation within one tick hid a departure in the same way.
 
-**Cause.** `DepartureTracker` keeps a cancelled learner only in memory until it asks for its release. The ledger no longer lists it, so a restarted voter finds no departure and confirms its history at once.
+**Fix.** A requester that is neither listed nor has a record needs a read-back too. All such requesters share one, which starts at the first request. A restart, a snapshot, and each member that leaves the list without a read-back discard it. A new voter's backfill counts as that read-back, so replacements do not prolong it.
+A voter whose last cut is over a minute old confirms nothing to them, since it may have missed both the admission and the cancellation.
 
-**Fix.** None was tried. Storing the departure at the cancellation would close it.
+Two options were rejected. A stored record of each cancellation misses those that a snapshot skips. A read-back for each new key lets a stranger keep the disks busy for ever.
 
-**Cost.** With that fix, each voter would read its disk after every cancellation, for about 40 minutes at 500 GB.
+**Cost.** No format or message changes. A stranger can cause one read-back per voter after each of those events, for about 40 minutes at 500 GB, and a removal's own read-back starts after it. A former voter that restarts can wait that long to report its release again.
 
-**Test.** `DiskReadBackTest.learnerThatIsCancelledDuringAPauseIsNotReleasedByDamagedVotersThatRestarted` is the expected failure, and `learnerThatIsCancelledDuringAPauseIsNotReleasedByDamagedVoters` is its control.
+**Test.** `DiskReadBackTest.learnerThatIsCancelledDuringAPauseIsNotReleasedByDamagedVotersThatRestarted`, and the four tests after it.

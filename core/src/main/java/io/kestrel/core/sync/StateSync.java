@@ -440,6 +440,7 @@ public final class StateSync implements ExecutionListener {
   public void onCutExecuted(BatchHeader cut, boolean endsNetworkEpoch) {
     catchUp.onProgress();
     handover.recordRole();
+    archiveSync.onCutExecuted();
     lastCutMillis = cut.timestampMillis();
     if (ledger.getSize() != previousCutLedgerSize) {
       previousCutLedgerSize = ledger.getSize();

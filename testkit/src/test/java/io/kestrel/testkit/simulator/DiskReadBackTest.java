@@ -3,11 +3,13 @@ package io.kestrel.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.admin.ChangeProgress;
+import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.testkit.disk.SimulatedDisk;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -15,7 +17,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only intact copy of a segment is on the disks that leave, and no read has noticed. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -117,13 +118,95 @@ class DiskReadBackTest extends ArchiveScenarioSteps {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "A restart forgets the cancellation; see"
-              + " journal/bugs/restart-forgets-cancelled-learner.md.",
-      withExceptions = AssertionError.class)
   void learnerThatIsCancelledDuringAPauseIsNotReleasedByDamagedVotersThatRestarted() {
     assertThat(isPausedLearnerReleasedByDamagedVoters(/* restartsVoters= */ true)).isFalse();
+  }
+
+  @Test
+  void learnerThatIsCancelledDuringAPauseIsReleasedByIntactVotersThatRestarted() {
+    startWithHistory(4);
+    List<SimulatedReplica> voters = simulation.getVoters(FRANKFURT);
+    SimulatedReplica learner = addWaitingLearner();
+    learner.setPaused(true);
+    cancelLearner(learner);
+    voters.forEach(this::restartReplica);
+    simulation.runFor(TIME_TO_VOTE);
+
+    learner.setPaused(false);
+
+    runUntil("the release", () -> canBeSwitchedOff(learner));
+  }
+
+  @Test
+  void readBackForOneCancelledLearnerDoesNotReleaseTheNext() {
+    startWithHistory(4);
+    List<SimulatedReplica> voters = simulation.getVoters(FRANKFURT);
+    SimulatedReplica first = addWaitingLearner();
+    SimulatedReplica second = addMember(FRANKFURT);
+    simulation.runFor(TIME_TO_VOTE);
+    cancelLearner(first);
+    assertThat(canBeSwitchedOff(first)).isTrue();
+    voters.forEach(DiskReadBackTest::damageSegment);
+
+    cancelLearner(second);
+
+    assertThat(canBeSwitchedOff(second)).isFalse();
+  }
+
+  @Test
+  void repeatedRequestsCauseOneReadBackPerVoter() {
+    startWithHistory(4);
+    SimulatedReplica learner = addWaitingLearner();
+    List<SimulatedReplica> confirmingVoters = new ArrayList<>();
+    interceptor.setRule(
+        transmission -> {
+          if (transmission.getMessage() instanceof SyncResponse.Stored) {
+            confirmingVoters.add(transmission.sender());
+          } else if (!(transmission.getMessage() instanceof SyncResponse.Entries)) {
+            transmission.deliver();
+          }
+        });
+
+    cancelLearner(learner);
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(confirmingVoters).hasSizeGreaterThan(40);
+    assertThat(getEventCount("disk_read_back_finished")).isEqualTo(4);
+  }
+
+  @Test
+  void backfillOfANewVoterCountsForAFormerMemberThatAsksLater() {
+    startWithHistory(4);
+    List<SimulatedReplica> firstVoters = simulation.getVoters(FRANKFURT);
+    for (SimulatedReplica voter : firstVoters) {
+      waitUntilVoting(replaceMember(voter));
+      runUntil("the release", () -> canBeSwitchedOff(voter));
+      simulation.runFor(TIME_TO_VOTE);
+    }
+    long readBackCount = getEventCount("disk_read_back_finished");
+    SimulatedReplica former = firstVoters.getFirst();
+
+    restartReplica(former);
+
+    runUntil("the release", () -> canBeSwitchedOff(former));
+    assertThat(getEventCount("disk_read_back_finished")).isEqualTo(readBackCount);
+  }
+
+  /** Peers serve it nothing, so it cannot tell what its disk must hand over. */
+  @Test
+  void learnerThatWasDownDuringItsCancellationIsReleasedAfterASecondOne() {
+    startWithHistory(4);
+    SimulatedReplica learner = addWaitingLearner();
+    learner.kill();
+    cancelLearner(learner);
+    learner.start();
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(canBeSwitchedOff(learner)).isFalse();
+
+    submitChange(new MemberOperation.AddMember(learner.getMember()));
+    cancelLearner(learner);
+
+    assertThat(canBeSwitchedOff(learner)).isTrue();
   }
 
   private boolean isPausedLearnerReleasedByDamagedVoters(boolean restartsVoters) {
@@ -154,12 +237,13 @@ class DiskReadBackTest extends ArchiveScenarioSteps {
   }
 
   private void cancelLearner(SimulatedReplica learner) {
-    var cancellation = new MemberOperation.CancelChange(learner.getName());
+    submitChange(new MemberOperation.CancelChange(learner.getName()));
+  }
+
+  private void submitChange(MemberOperation change) {
     assertThat(
             awaitResult(
-                simulation
-                    .getOperator()
-                    .submit(new Scope.RegionScope(FRANKFURT), List.of(cancellation))))
+                simulation.getOperator().submit(new Scope.RegionScope(FRANKFURT), List.of(change))))
         .isEqualTo(ResultCode.OK);
     simulation.runFor(TIME_TO_VOTE);
   }

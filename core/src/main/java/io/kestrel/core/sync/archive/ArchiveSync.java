@@ -100,6 +100,10 @@ public final class ArchiveSync {
     verifiedExpiredSize = 0;
   }
 
+  public void onCutExecuted() {
+    departures.onCutExecuted();
+  }
+
   public void onTick() {
     monitor.onTick();
     reader.setSkippedLocation(monitor.findUnreachableFormerStore());
@@ -168,7 +172,7 @@ public final class ArchiveSync {
             .anyMatch(cluster -> cluster.getRetirementPosition() + 1 == ledgerSize);
     return !departures.awaitsArchive(null)
         && !departures.awaitsArchive(requester)
-        && !(releasesRegion && departures.awaitsDisk(null));
+        && !(releasesRegion && departures.awaitsDiskForRetirement());
   }
 
   /** Returns whether the store is unusable, and the ledger counts on it for {@code ledgerSize}. */
@@ -176,11 +180,9 @@ public final class ArchiveSync {
     return ledgerSize <= context.getHistory().heldSize() && !monitor.getProblem().isEmpty();
   }
 
-  /**
-   * Returns whether {@code requester} is a removed member, for which this disk is not read back.
-   */
+  /** Returns whether {@code requester} may have left since this disk was last read back. */
   public boolean awaitsDiskReadBack(PublicKey requester) {
-    return departures.awaitsDisk(requester);
+    return departures.awaitsDiskForRequester(requester, local.isCurrent());
   }
 
   public long countUnverifiedDiskEntries() {

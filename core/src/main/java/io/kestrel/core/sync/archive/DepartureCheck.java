@@ -50,6 +50,10 @@ final class DepartureCheck {
     tracker.onRestored();
   }
 
+  void onCutExecuted() {
+    tracker.onCutExecuted();
+  }
+
   /** {@code isReady} tells that this replica is complete, and its region's store is usable. */
   void onTick(boolean isComplete, boolean isReady) {
     if (!context.hasStatus(ClusterStatus.ACTIVE)) {
@@ -63,7 +67,13 @@ final class DepartureCheck {
         departures.stream()
             .filter(departure -> departure.member != null && !departure.isPrefixStoredElsewhere)
             .toList());
-    diskReadBack.onTick(departures, isComplete);
+    // A joiner's backfill counts for members that ask only later, so replacements restart no pass.
+    Departure shared =
+        diskReadBack.isJoining()
+            ? tracker.getOrCreateSharedDeparture()
+            : tracker.findSharedDeparture();
+    diskReadBack.onTick(
+        Stream.concat(departures.stream(), Stream.ofNullable(shared)).toList(), isComplete);
     archiveReadBack.onTick(departures, isReady);
     tracker.storeEvidence(this::isReleased);
   }
@@ -97,10 +107,23 @@ final class DepartureCheck {
     return getFloor() > 0 && departure != null && departure.awaitsArchive();
   }
 
-  /** {@code memberKey} is null for the latest retirement. */
-  boolean awaitsDisk(@Nullable PublicKey memberKey) {
-    Departure departure = tracker.findDeparture(memberKey);
-    return departure != null && !departure.isDiskVerified;
+  boolean awaitsDiskForRetirement() {
+    Departure retirement = tracker.findDeparture(null);
+    return retirement != null && !retirement.isDiskVerified;
+  }
+
+  /**
+   * Starts the shared read-back for a {@code requester} that is neither listed nor has a departure.
+   *
+   * @param isCurrent false if this replica may have yet to execute the requester's admission
+   */
+  boolean awaitsDiskForRequester(PublicKey requester, boolean isCurrent) {
+    Departure departure = tracker.findDeparture(requester);
+    if (departure != null) {
+      return !departure.isDiskVerified;
+    }
+    return ledger.findMember(context.signer().clusterId(), requester) == null
+        && !(isCurrent && tracker.getOrCreateSharedDeparture().isDiskVerified);
   }
 
   /** Returns the names of the removed members whose release lacks evidence. */

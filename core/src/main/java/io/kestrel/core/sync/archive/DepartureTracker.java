@@ -26,8 +26,12 @@ final class DepartureTracker {
   private final DurableFindings findings;
   private final List<Departure> departures = new ArrayList<>();
 
-  /** No command releases their disks, so each becomes a departure only once it asks. */
-  private final List<MemberState> cancelledLearners = new ArrayList<>();
+  /**
+   * Stands for all former members without a departure of their own, such as cancelled learners.
+   * Their keys cannot be told from a stranger's, so they share one read-back. Null until it is
+   * needed, and again whenever a member may have left without a read-back. It is never stored.
+   */
+  private @Nullable Departure sharedDeparture;
 
   /** The members at the last update; null after a start or a snapshot, which hide changes. */
   private @Nullable List<MemberState> previousMembers;
@@ -43,7 +47,15 @@ final class DepartureTracker {
     previousMembers = null;
   }
 
-  /** Returns the departures, oldest first. */
+  /** A voter that catches up may execute an admission and its cancellation between two ticks. */
+  void onCutExecuted() {
+    // The replay at a start passes through states that precede the stored departures.
+    if (previousMembers != null) {
+      update();
+    }
+  }
+
+  /** Returns the departures, oldest first, without the shared one. */
   List<Departure> listDepartures() {
     update();
     return List.copyOf(departures);
@@ -52,25 +64,27 @@ final class DepartureTracker {
   /** Finds the removal of {@code memberKey}, or the retirement if that is null. */
   @Nullable Departure findDeparture(@Nullable PublicKey memberKey) {
     update();
-    for (MemberState learner : List.copyOf(cancelledLearners)) {
-      if (learner.getIdentityKey().equals(memberKey)) {
-        cancelledLearners.remove(learner);
-        // It reads back what it has below the floor itself.
-        departures.add(
-            new Departure(
-                new DepartureEvidence(
-                    learner.getMember(),
-                    learner.getNextSequence(),
-                    false,
-                    null,
-                    false,
-                    DepartureEvidence.ALL_VERIFIED)));
-      }
-    }
     return departures.stream()
         .filter(departure -> Objects.equals(departure.findMemberKey(), memberKey))
         .findAny()
         .orElse(null);
+  }
+
+  @Nullable Departure findSharedDeparture() {
+    update();
+    return sharedDeparture;
+  }
+
+  Departure getOrCreateSharedDeparture() {
+    update();
+    if (sharedDeparture == null) {
+      // Such a member reads back what it has below the floor itself.
+      sharedDeparture =
+          new Departure(
+              new DepartureEvidence(
+                  null, Entry.NO_POSITION, false, null, false, DepartureEvidence.ALL_VERIFIED));
+    }
+    return sharedDeparture;
   }
 
   /** Drops the released members that the ledger does not list, and stores the other evidence. */
@@ -107,6 +121,12 @@ final class DepartureTracker {
       return;
     }
     previousMembers = List.copyOf(members);
+    if (previous == null
+        || previous.stream()
+            .map(MemberState::getIdentityKey)
+            .anyMatch(key -> cluster.findMember(key) == null && !isDiskVerified(key))) {
+      sharedDeparture = null;
+    }
     departures.removeIf(
         departure -> hasEnded(departure, cluster, /* isRestored= */ previous == null));
     for (Departure departure : departures) {
@@ -119,17 +139,12 @@ final class DepartureTracker {
     members.stream()
         .filter(member -> member.getRole() == MemberRole.RETIRING)
         .forEach(member -> addRemoval(member, successorKey));
-    if (previous != null) {
+  }
 
-      previous.stream()
-          .filter(member -> member.getRole() == MemberRole.LEARNER)
-          .filter(member -> cluster.findMember(member.getIdentityKey()) == null)
-          .forEach(cancelledLearners::add);
-    }
-    cancelledLearners.removeIf(learner -> cluster.findMember(learner.getIdentityKey()) != null);
-    while (cancelledLearners.size() > Configuration.MAX_RETIRING_COUNT) {
-      cancelledLearners.removeFirst();
-    }
+  private boolean isDiskVerified(PublicKey memberKey) {
+    return departures.stream()
+        .anyMatch(
+            departure -> departure.isDiskVerified && memberKey.equals(departure.findMemberKey()));
   }
 
   private static boolean hasEnded(Departure departure, ClusterState cluster, boolean isRestored) {

@@ -76,6 +76,10 @@ final class DiskReadBack {
     }
   }
 
+  boolean isJoining() {
+    return isJoining;
+  }
+
   /** Is at least 1 until the pass has ended, since ID runs and proofs follow the entries. */
   long countUnverifiedEntries(Departure departure) {
     if (departure.isDiskVerified) {
