@@ -122,6 +122,22 @@ final class ArchiveMutations {
             Detector.create("campaign.CampaignTest", "runArchiveRetirements", 11, 6),
             "was released.*noticed"),
         new Mutation(
+            "archive: a read-back from before a cancellation counts",
+            "core.sync.archive.DepartureTracker",
+            "sharedDeparture = null;",
+            "",
+            Detector.create(
+                "simulator.DiskReadBackTest", "readBackForOneCancelledLearnerDoesNotReleaseTheNext"),
+            "to be false"),
+        new Mutation(
+            "archive: a read-back for a former member follows each backfill",
+            "core.sync.archive.DepartureCheck",
+            "diskReadBack.isJoining()",
+            "false",
+            Detector.create(
+                "simulator.DiskReadBackTest", "backfillOfANewVoterCountsForAFormerMemberThatAsksLater"),
+            "expected"),
+        new Mutation(
             "archive: the status omits the read-back of the disks",
             "core.sync.StateSync",
             "archiveSync.countUnverifiedDiskEntries()",
