@@ -32,6 +32,14 @@ public final class PortReservations implements AutoCloseable {
   private final Iterator<Integer> candidates;
 
   public PortReservations() {
+    this(listCandidates());
+  }
+
+  PortReservations(List<Integer> candidates) {
+    this.candidates = candidates.iterator();
+  }
+
+  private static List<Integer> listCandidates() {
     List<Integer> ports =
         new ArrayList<>(
             IntStream.rangeClosed(FIRST_PORT, LAST_PORT)
@@ -41,7 +49,7 @@ public final class PortReservations implements AutoCloseable {
     Collections.shuffle(ports);
     // Ephemeral ports come last, for a system on which they are all there is.
     ports.sort(Comparator.comparing(readEphemeralRange()::test));
-    candidates = ports.iterator();
+    return ports;
   }
 
   /** Returns {@code host:port} of a newly reserved port. */
@@ -49,9 +57,8 @@ public final class PortReservations implements AutoCloseable {
     InetAddress loopback = InetAddress.ofLiteral("127.0.0.1");
     while (candidates.hasNext()) {
       int port = candidates.next();
-      try (var _ = new ServerSocket(port, 1, loopback);
-          var _ = new DatagramSocket(port, loopback)) {
-        locks.add(new DatagramSocket(port + 1, loopback));
+      try {
+        locks.add(lockFreePort(port, loopback));
         return loopback.getHostAddress() + ":" + port;
       } catch (BindException _) {
         // The port is in use; the loop tries the next one.
@@ -65,6 +72,18 @@ public final class PortReservations implements AutoCloseable {
   @Override
   public void close() {
     locks.forEach(DatagramSocket::close);
+  }
+
+  /** Locks first, since probing another network's port would occupy it for a moment. */
+  private static DatagramSocket lockFreePort(int port, InetAddress loopback) throws IOException {
+    DatagramSocket lock = new DatagramSocket(port + 1, loopback);
+    try (var _ = new ServerSocket(port, 1, loopback);
+        var _ = new DatagramSocket(port, loopback)) {
+      return lock;
+    } catch (IOException exception) {
+      lock.close();
+      throw exception;
+    }
   }
 
   private static Predicate<Integer> readEphemeralRange() {
