@@ -344,6 +344,8 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A follow-up to one bank acted on another's payment with its UETR](bugs/uetr-overrides-instructed-agent.md)
 - [A void payment was paid again under its first ID, and under its added one](bugs/void-payment-added-id-paid-twice.md)
 - [Restarted voters released a cancelled learner without a read-back](bugs/restart-forgets-cancelled-learner.md)
+- [`dev up` found its reserved port in use](bugs/port-probe-occupies-reserved-port.md)
+- [A read-back hid what else `status --wait` waited for](bugs/read-back-hides-other-waits.md)
 
 ## Bugs found after release 0.3.0
 

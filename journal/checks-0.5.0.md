@@ -98,7 +98,4 @@ By reading, unless one says that it was seen.
 
 **Operators' tools**
 
-- After an earlier retirement, `status --wait` fails during a rolling upgrade until each upgraded voter has read its disk back.
-- Seen once: `member remove` printed nothing for two minutes while all voters were incomplete.
-- Seen in the simulator: a learner that was down during its cancellation still reported its role, and no release, 20 s after its start.
-- Seen once, beside many other local networks: `dev up` found the port that it had reserved for its bootstrap service in use.
+- After an earlier retirement, `status --wait` [can still time out](bugs/read-back-hides-other-waits.md) during an upgrade. The other leads [have verdicts](leads-archive.md).

@@ -124,18 +124,23 @@ final class ArchiveStatusCommand implements Callable<Integer> {
   }
 
   static String describeProblem(ArchiveStatus status) {
+    String fault = describeFault(status);
+    return fault.isEmpty() && status.unverifiedEntryCount() > 0
+        ? status.unverifiedEntryCount()
+            + " entries are left to read back; keep the disks of retired regions and removed voters"
+        : fault;
+  }
+
+  /** Returns the problem other than a read-back; empty if there is none. */
+  static String describeFault(ArchiveStatus status) {
     if (!status.problem().isEmpty()) {
       return status.problem();
     }
     if (status.refillEntryCount() > 0) {
       return status.refillEntryCount() + " entries are left to refill; keep the former archive";
     }
-    if (status.damagedRangeCount() > 0) {
-      return status.damagedRangeCount() + " damaged ranges await repair";
-    }
-    return status.unverifiedEntryCount() > 0
-        ? status.unverifiedEntryCount()
-            + " entries are left to read back; keep the disks of retired regions and removed voters"
+    return status.damagedRangeCount() > 0
+        ? status.damagedRangeCount() + " damaged ranges await repair"
         : "";
   }
 }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -89,16 +90,24 @@ public record RegionStatus(
           details);
     }
 
-    /** Returns whether it votes, holds the whole history and accepts writes. */
     boolean isHealthy() {
+      return isOperational() && describeArchiveProblem().isEmpty() && describeReadBack().isEmpty();
+    }
+
+    /**
+     * Returns whether it votes, holds the whole history and accepts writes. It may still be reading
+     * its disk or its archive back.
+     */
+    boolean isOperational() {
       return problem.isEmpty()
           && details != null
           && diagnosis.voting()
           && details.at("/sync/history_complete").asBoolean(false)
           && !isBuildingBalanceIndex(details)
           && describeDispute().isEmpty()
-          && describeArchiveProblem().isEmpty()
-          && describeReadBack().isEmpty();
+          && (details.at("/sync/archive").isMissingNode()
+              || ArchiveStatusCommand.describeFault(ArchiveStatusCommand.parseStatus(details))
+                  .isEmpty());
     }
 
     /**
@@ -405,10 +414,41 @@ public record RegionStatus(
     return acceptsWrites && voters.stream().allMatch(VoterRow::isHealthy);
   }
 
+  boolean isOperational() {
+    return acceptsWrites && voters.stream().allMatch(VoterRow::isOperational);
+  }
+
   private static boolean isCoordinating(@Nullable JsonNode details) {
     return details != null
         && details.has("cluster_id")
         && details.path("cluster_id").equals(details.path("coordinator_cluster_id"));
+  }
+
+  /**
+   * Returns the progress lines of {@code kestrel status --wait}. A read-back can last an hour, so
+   * it is shown only once it hides no other problem.
+   *
+   * @param isComplete false if regions may be missing from {@code statuses}
+   */
+  static List<String> describeWait(List<RegionStatus> statuses, boolean isComplete) {
+    boolean awaitsOnlyReadBacks =
+        isComplete && statuses.stream().allMatch(RegionStatus::isOperational);
+    Predicate<VoterRow> isReady =
+        awaitsOnlyReadBacks ? VoterRow::isHealthy : VoterRow::isOperational;
+    Stream<String> voterLines =
+        statuses.stream()
+            .flatMap(status -> status.voters.stream().filter(isReady.negate()).limit(1))
+            .map(
+                voter ->
+                    "Waiting for %s (%s) %s"
+                        .formatted(voter.name, voter.role, voter.describeProblems())
+                        .strip());
+    return Stream.concat(
+            voterLines,
+            awaitsOnlyReadBacks
+                ? Stream.of("Only read-backs remain: every voter votes and holds the whole ledger.")
+                : Stream.empty())
+        .toList();
   }
 
   public static String formatAll(List<RegionStatus> statuses) {

@@ -111,7 +111,9 @@ public final class StatusCommand implements Callable<Integer> {
             options.hasRegion()
                 ? new Poll(pollRegions(sessions, List.of(profile.region())), true)
                 : pollNetwork(profile.region(), genesisRegions, sessions);
-        if (waitTimeout != null && minLedgerSize < 0 && poll.satisfies(RegionStatus::isHealthy)) {
+        if (waitTimeout != null
+            && minLedgerSize < 0
+            && poll.satisfies(RegionStatus::isOperational)) {
           // A region that is behind as a whole looks healthy to its own voters.
           minLedgerSize =
               (options.hasRegion() ? pollNetwork(profile.region(), genesisRegions, sessions) : poll)
@@ -128,22 +130,12 @@ public final class StatusCommand implements Callable<Integer> {
         }
         if (System.nanoTime() - nextProgressNanos >= 0) {
           nextProgressNanos = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
-          printProgress(statuses);
+          RegionStatus.describeWait(statuses, poll.isComplete())
+              .forEach(options.output::printProgress);
         }
         Thread.sleep(POLL_INTERVAL);
       }
     }
-  }
-
-  private void printProgress(List<RegionStatus> statuses) {
-    statuses.stream()
-        .flatMap(status -> status.voters().stream().filter(voter -> !voter.isHealthy()).limit(1))
-        .forEach(
-            voter ->
-                options.output.printProgress(
-                    "Waiting for %s (%s) %s"
-                        .formatted(voter.name(), voter.role(), voter.describeProblems())
-                        .strip()));
   }
 
   /** A liar and a lagging voter can agree on an old list of regions, so a newer one replaces it. */

@@ -8,6 +8,7 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Member;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,6 +39,39 @@ class RegionStatusTest {
     assertThat(status.isHealthy()).isEqualTo(isExpected);
     assertThat(status.voters().getLast().describeProblems().contains("keep the disks"))
         .isEqualTo(!isExpected);
+  }
+
+  @Test
+  void readBackHidesNoVoterThatDoesNotVote() {
+    RegionStatus status = summarizeDuringReadBack("{}");
+
+    assertThat(RegionStatus.describeWait(List.of(status), true))
+        .singleElement()
+        .asString()
+        .startsWith("Waiting for lagos-4 (recovering)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0, true", "false, 0, false", "true, 1, false"})
+  void onlyReadBacksRemainIfAllRegionsAreListedAndNoVoterIsBehind(
+      boolean isComplete, long minLedgerSize, boolean isExpected) {
+    RegionStatus status =
+        summarizeDuringReadBack(formatReadBackStatus(0)).requireLedgerSize(minLedgerSize);
+
+    assertThat(
+            RegionStatus.describeWait(List.of(status), isComplete).stream()
+                .anyMatch(line -> line.startsWith("Only read-backs remain")))
+        .isEqualTo(isExpected);
+  }
+
+  private static RegionStatus summarizeDuringReadBack(String lastDetailsJson) {
+    return RegionStatus.summarize(
+        "lagos",
+        List.of(
+            createReport(1, formatReadBackStatus(1)),
+            createReport(2, formatReadBackStatus(0)),
+            createReport(3, formatReadBackStatus(0)),
+            createReport(4, lastDetailsJson)));
   }
 
   private static String formatReadBackStatus(int unverifiedEntryCount) {

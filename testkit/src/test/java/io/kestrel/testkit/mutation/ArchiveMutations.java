@@ -127,7 +127,8 @@ final class ArchiveMutations {
             "sharedDeparture = null;",
             "",
             Detector.create(
-                "simulator.DiskReadBackTest", "readBackForOneCancelledLearnerDoesNotReleaseTheNext"),
+                "simulator.DiskReadBackTest",
+                "readBackForOneCancelledLearnerDoesNotReleaseTheNext"),
             "to be false"),
         new Mutation(
             "archive: a read-back for a former member follows each backfill",
@@ -135,7 +136,8 @@ final class ArchiveMutations {
             "diskReadBack.isJoining()",
             "false",
             Detector.create(
-                "simulator.DiskReadBackTest", "backfillOfANewVoterCountsForAFormerMemberThatAsksLater"),
+                "simulator.DiskReadBackTest",
+                "backfillOfANewVoterCountsForAFormerMemberThatAsksLater"),
             "expected"),
         new Mutation(
             "archive: the status omits the read-back of the disks",
