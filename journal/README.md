@@ -346,6 +346,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Restarted voters released a cancelled learner without a read-back](bugs/restart-forgets-cancelled-learner.md)
 - [`dev up` found its reserved port in use](bugs/port-probe-occupies-reserved-port.md)
 - [A read-back hid what else `status --wait` waited for](bugs/read-back-hides-other-waits.md)
+- [A pacs.008 at the gateway took twice its timeout](bugs/message-takes-two-timeouts.md)
 
 ## Bugs found after release 0.3.0
 

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Messages that refer to earlier payments, during an outage or beyond one call's deadline. */
+/** Messages that repeat or refer to earlier payments, during an outage or beyond one call's deadline. */
 @Timeout(1200)
 class FollowUpProgressTest {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(15);
@@ -66,6 +66,26 @@ class FollowUpProgressTest {
 
       assertThat(reply.text()).doesNotContain("NOOR");
       assertThat(reply.status()).as(reply.text()).isIn(503, 504);
+    }
+  }
+
+  @Test
+  void paymentMessageEndsAtItsDeadlineIfTheRegionHangs() throws Exception {
+    Duration timeout = Duration.ofSeconds(20);
+    try (GatewayProcess gateway =
+        new GatewayProcess(
+            network.getProfileFile(1), List.of("--timeout=" + timeout.toSeconds() + "s"))) {
+      String resend = createMessage("pacs008", uetr);
+      assertThat(Polling.waitUntil(() -> postMessage(gateway, resend) == 200, PROGRESS_TIMEOUT))
+          .isTrue();
+      network.getReplicas().forEach(replica -> replica.setSuspended(true));
+      long startNanos = System.nanoTime();
+
+      int status = postMessage(gateway, resend);
+
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isLessThan(timeout.multipliedBy(2).minusSeconds(2));
+      assertThat(status).isIn(503, 504);
     }
   }
 

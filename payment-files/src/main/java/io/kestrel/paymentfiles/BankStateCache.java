@@ -46,10 +46,10 @@ final class BankStateCache implements AutoCloseable {
     this.bank = bank;
   }
 
-  /** Throws {@link CompletionException} if a read is needed, and fails. */
-  Snapshot getSnapshot() {
+  /** Reads only if the latest snapshot is not usable. */
+  CompletableFuture<Snapshot> getSnapshot() {
     Snapshot snapshot = latest.get();
-    return snapshot != null && snapshot.isUsable() ? snapshot : shareRead().join();
+    return snapshot != null && snapshot.isUsable() ? CompletableFuture.completedFuture(snapshot) : shareRead();
   }
 
   /** Returns the directory by which money may be routed now, or null. Does not block. */
@@ -59,8 +59,8 @@ final class BankStateCache implements AutoCloseable {
   }
 
   /** Returns a snapshot that includes everything committed before this call, unless it is stale. */
-  Snapshot readSnapshot() {
-    return startRead().join();
+  CompletableFuture<Snapshot> readSnapshot() {
+    return startRead();
   }
 
   /** Starts a read, unless one is running. */

@@ -4,8 +4,10 @@ import io.kestrel.client.BankCall;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.BankIdentity;
 import io.kestrel.client.Directory;
+import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.internal.session.Failures;
 import io.kestrel.paymentfiles.iso20022.StatusReportWriter;
 import io.kestrel.paymentfiles.iso20022.TransactionStatus.State;
 import io.kestrel.protocol.api.ErrorCode;
@@ -27,6 +29,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.commons.io.output.StringBuilderWriter;
@@ -90,6 +93,9 @@ public final class MessageService implements AutoCloseable {
 
   private static final long LOOKUP_LINGER_MILLIS = 5;
 
+  /** A healthy home can still show that the payments of a late message are recorded. */
+  private static final long MIN_READ_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final BankClient bank;
   private final LookupBatcher lookups;
   private final EarlierPayments.Factory earlierPayments;
@@ -121,7 +127,7 @@ public final class MessageService implements AutoCloseable {
     }
     try (BankCall call = bank.beginCall(List.of())) {
       if (header.ordersPayments(message.options)) {
-        return submitPayments(new CachedClient(call.getClient(), outcomeListener), message, header);
+        return submitPayments(new PaymentClient(call.getClient(), outcomeListener), message, header);
       }
       Writer report = new StringBuilderWriter();
       // The entry that binds a follow-up is no outcome of its transaction.
@@ -176,7 +182,7 @@ public final class MessageService implements AutoCloseable {
   }
 
   /** The client of one message. */
-  private final class CachedClient extends SdkLedgerClient {
+  private class CachedClient extends SdkLedgerClient {
     private final Consumer<Outcome> outcomeListener;
 
     CachedClient(BankClient callClient, Consumer<Outcome> outcomeListener) {
@@ -206,7 +212,7 @@ public final class MessageService implements AutoCloseable {
 
     @Override
     Map<UUID, TransferReceipt> readPage(List<UUID> keys) {
-      return lookups.findEntries(keys).join();
+      return limitSharedRead(lookups.findEntries(keys)).join();
     }
 
     @Override
@@ -229,6 +235,33 @@ public final class MessageService implements AutoCloseable {
     private Outcome reportOutcome(Outcome outcome) {
       outcomeListener.accept(outcome);
       return outcome;
+    }
+  }
+
+  /** The client of a message that orders payments, whose reads precede and follow those. */
+  private final class PaymentClient extends CachedClient {
+    private final long deadlineNanos;
+
+    PaymentClient(BankClient callClient, Consumer<Outcome> outcomeListener) {
+      super(callClient, outcomeListener);
+      deadlineNanos = System.nanoTime() + callClient.getTimeout().toNanos();
+    }
+
+    /** A read that starts with the call ends first, with the cause of its own timeout. */
+    @Override
+    <T> CompletableFuture<T> limitSharedRead(CompletableFuture<T> read) {
+      long waitNanos = Math.max(0, deadlineNanos - System.nanoTime()) + MIN_READ_WAIT_NANOS;
+      return read.copy()
+          .orTimeout(waitNanos, TimeUnit.NANOSECONDS)
+          .exceptionallyCompose(
+              failure ->
+                  CompletableFuture.failedFuture(
+                      failure instanceof TimeoutException
+                          ? new KestrelException(
+                              Failures.create(
+                                  ErrorCode.DEADLINE_EXCEEDED,
+                                  "a read had no verified answer by the call's deadline"))
+                          : failure));
     }
   }
 }

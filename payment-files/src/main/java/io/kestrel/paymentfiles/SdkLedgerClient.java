@@ -67,16 +67,21 @@ class SdkLedgerClient implements LedgerClient {
     return bank.getBankId();
   }
 
+  /** Lets a subclass stop waiting for {@code read}, which has its own timeout and other callers. */
+  <T> CompletableFuture<T> limitSharedRead(CompletableFuture<T> read) {
+    return read;
+  }
+
   /** Keeps a stale snapshot, since each further read would wait for a quorum too. */
   final synchronized BankStateCache.Snapshot getSnapshot() {
     if (snapshot == null || !snapshot.isStale()) {
-      snapshot = cache.getSnapshot();
+      snapshot = limitSharedRead(cache.getSnapshot()).join();
     }
     return snapshot;
   }
 
   final synchronized BankStateCache.Snapshot readSnapshot() {
-    snapshot = cache.readSnapshot();
+    snapshot = limitSharedRead(cache.readSnapshot()).join();
     return snapshot;
   }
 
@@ -136,8 +141,7 @@ class SdkLedgerClient implements LedgerClient {
                   || refused.code() != ErrorCode.BEHIND) {
                 return CompletableFuture.completedFuture(outcome);
               }
-              return cache
-                  .shareRead()
+              return limitSharedRead(cache.shareRead())
                   .handle(
                       (read, failure) ->
                           failure == null
