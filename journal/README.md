@@ -347,6 +347,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [`dev up` found its reserved port in use](bugs/port-probe-occupies-reserved-port.md)
 - [A read-back hid what else `status --wait` waited for](bugs/read-back-hides-other-waits.md)
 - [A pacs.008 at the gateway took twice its timeout](bugs/message-takes-two-timeouts.md)
+- [A resent pacs.002 for a branch's bank acted on its head office's reservation](bugs/branch-answer-acts-on-head-office.md)
 
 ## Bugs found after release 0.3.0
 

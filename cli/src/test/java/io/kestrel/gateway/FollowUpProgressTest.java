@@ -23,7 +23,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Messages that repeat or refer to earlier payments, during an outage or beyond one call's deadline. */
+/**
+ * Messages that repeat or refer to earlier payments, during an outage or beyond one call's
+ * deadline.
+ */
 @Timeout(1200)
 class FollowUpProgressTest {
   private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(15);

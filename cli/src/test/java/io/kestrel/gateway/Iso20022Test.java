@@ -669,6 +669,29 @@ class Iso20022Test {
   }
 
   @Test
+  void answerToABranchsBankActsOnNoReservationOfItsHeadOfficeAfterTheBicMoves() throws IOException {
+    network.executeCommand(List.of(createEntry(4, "AAAADEF0700", 400L)));
+    String payment =
+        addTransactionId(createMessage("pacs008", UUID.randomUUID()), "TWO-OFFICES")
+            .replaceAll("<UETR>.*", "");
+    String answer =
+        createMessage("pacs002", UUID.randomUUID())
+            .replaceAll("<OrgnlTxId>.*", "<OrgnlTxId>TWO-OFFICES</OrgnlTxId>");
+    String branchRejection = answer.replace("AAAADEF0", "AAAADEF0700").replace("ACCP", "RJCT");
+    assertFile(1, payment, 0, "ACSP", "--reserve-for=1h");
+    assertFile(4, payment.replace("AAAADEF0", "AAAADEF0700"), 0, "ACSP", "--reserve-for=1h");
+    assertFile(2, answer, 0, "ACSC");
+    assertFile(2, branchRejection, 0, "RJCT MS03");
+
+    // The unlisted branch belongs to its head office, which is bank 1.
+    network.executeCommand(List.of(createEntry(4, "OFOFDEF0", 400L)));
+
+    assertFile(2, branchRejection.replace("<MsgId>", "<MsgId>NEW-"), 1, "PDNG RC01");
+    assertFile(2, branchRejection, 0, "RJCT MS03");
+    assertFile(2, answer, 0, "ACSC");
+  }
+
+  @Test
   void answerUnderABranchHoldsNoOtherBanksEqualTxId() throws IOException {
     String payment =
         addTransactionId(createMessage("pacs008", UUID.randomUUID()), "BRANCH")

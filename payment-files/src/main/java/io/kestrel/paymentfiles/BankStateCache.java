@@ -49,7 +49,9 @@ final class BankStateCache implements AutoCloseable {
   /** Reads only if the latest snapshot is not usable. */
   CompletableFuture<Snapshot> getSnapshot() {
     Snapshot snapshot = latest.get();
-    return snapshot != null && snapshot.isUsable() ? CompletableFuture.completedFuture(snapshot) : shareRead();
+    return snapshot != null && snapshot.isUsable()
+        ? CompletableFuture.completedFuture(snapshot)
+        : shareRead();
   }
 
   /** Returns the directory by which money may be routed now, or null. Does not block. */

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * Records for which payer's bank a pacs.004 or a pacs.002 was first executed, so that no change of
  * the directory leads its resend to another bank's payment. A binding is a cancellation of a key
  * that depends only on the message, with that bank in its reference. Its alternate ID binds the
- * payer's agent and the original's {@code TxId}, for resends in other words. Calls block, and throw
- * as those of {@link IncomingPayments} do. Thread-safe.
+ * payer's agent and the original's {@code TxId} to that bank, for resends in other words. Calls
+ * block, and throw as those of {@link IncomingPayments} do. Thread-safe.
  */
 record FollowUpBindings(BankClient bank, LedgerClient ledger) {
   private static final String REFERENCE_PREFIX = "payer_bank=";
@@ -52,18 +52,21 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
   }
 
   /**
-   * Returns the key that all follow-ups with one payer's agent and {@code transactionKey} share.
+   * Returns the key that all follow-ups with one payer's agent, {@code transactionKey} and {@code
+   * payerBankId} share. An agent can name several banks, in turn or by its branches.
    */
-  static UUID deriveAgentKey(FollowUp followUp, UUID transactionKey) {
+  static UUID deriveAgentKey(FollowUp followUp, UUID transactionKey, int payerBankId) {
     return deriveAgentKey(
         StringUtils.substringBefore(followUp.route().payer().formatAgentIds(), ','),
-        transactionKey);
+        transactionKey,
+        payerBankId);
   }
 
   /** A branch counts as its head office, since the directory need not list it. */
-  private static UUID deriveAgentKey(String agentId, UUID transactionKey) {
+  private static UUID deriveAgentKey(String agentId, UUID transactionKey, int payerBankId) {
     String headOffice = agentId.isEmpty() ? "" : AgentId.parse(agentId).getHeadOffice().text();
-    return PaymentKeys.deriveKey("follow-up-agent", headOffice + ";" + transactionKey);
+    return PaymentKeys.deriveKey(
+        "follow-up-agent", headOffice + ";" + transactionKey + ";" + payerBankId);
   }
 
   /**
@@ -75,12 +78,11 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
         ledger.readDirectory(/* mustBeCurrent= */ false).listEntries().stream()
             .filter(entry -> entry.bankId() == payerBankId)
             .flatMap(entry -> entry.agents().stream())
-            .map(agent -> deriveAgentKey(agent.text(), transactionKey))
+            .map(agent -> deriveAgentKey(agent.text(), transactionKey, payerBankId))
             .distinct()
             .toList();
     return ledger.findEntries(keys).values().stream()
-        .anyMatch(
-            binding -> binding.getPosition() < position && parseBankId(binding) == payerBankId);
+        .anyMatch(binding -> binding.getPosition() < position);
   }
 
   /** Returns the bank to which {@code key} is bound, or null. */
@@ -115,7 +117,7 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
                 Transfer.NO_CURRENCY,
                 (REFERENCE_PREFIX + payerBankId).getBytes(US_ASCII))
             .withAction(Action.CANCELLATION)
-            .withAlternateId(deriveAgentKey(followUp, transactionKey))
+            .withAlternateId(deriveAgentKey(followUp, transactionKey, payerBankId))
             .withDerivedId(true);
     Outcome outcome =
         ledger

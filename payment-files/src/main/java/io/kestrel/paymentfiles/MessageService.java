@@ -127,7 +127,8 @@ public final class MessageService implements AutoCloseable {
     }
     try (BankCall call = bank.beginCall(List.of())) {
       if (header.ordersPayments(message.options)) {
-        return submitPayments(new PaymentClient(call.getClient(), outcomeListener), message, header);
+        return submitPayments(
+            new PaymentClient(call.getClient(), outcomeListener), message, header);
       }
       Writer report = new StringBuilderWriter();
       // The entry that binds a follow-up is no outcome of its transaction.

@@ -105,13 +105,10 @@ record OriginalResolver(
    * @param current the original by the current directory, or null if that gives none
    */
   private void rejectOtherBanks(@Nullable TransferReceipt current) {
-    UUID agentKey =
-        FollowUpBindings.deriveAgentKey(
-            followUp, requireNonNull(followUp.ids().findTransactionKey()));
     for (TransferReceipt other : incoming.listEarlierPayments(followUp.ids(), Entry.NO_POSITION)) {
       int bankId = other.getEntry().getPayerBankId();
       if ((current == null || bankId != current.getEntry().getPayerBankId())
-          && (hasUnboundExecution(other) || mayHaveNamedPayment(agentKey, other, current))) {
+          && (hasUnboundExecution(other) || mayHaveNamedPayment(other, current))) {
         throw new RefusalException(
             State.UNRESOLVED,
             "RC01",
@@ -148,11 +145,14 @@ record OriginalResolver(
    * be this one. A late or failed answer is found only once {@code bank migrate} has recorded its
    * marker, so it is also assumed for each reservation that a message of release 0.4.0 made.
    */
-  private boolean mayHaveNamedPayment(
-      UUID agentKey, TransferReceipt other, @Nullable TransferReceipt current) {
-    Integer boundBankId = bindings.findPayerBankId(agentKey);
-    if (boundBankId != null) {
-      return boundBankId == other.getEntry().getPayerBankId();
+  private boolean mayHaveNamedPayment(TransferReceipt other, @Nullable TransferReceipt current) {
+    UUID agentKey =
+        FollowUpBindings.deriveAgentKey(
+            followUp,
+            requireNonNull(followUp.ids().findTransactionKey()),
+            other.getEntry().getPayerBankId());
+    if (bindings.findPayerBankId(agentKey) != null) {
+      return true;
     }
     if (followUp.returnedAmount() != null
         || current == null
