@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,6 +41,18 @@ final class TotalsDetector {
 
     boolean containsLabel() {
       return cells.stream().anyMatch(cell -> POSSIBLE_LABEL.matcher(cell).find());
+    }
+
+    /** Returns whether this row has the amount of {@code other}, and a label with its name. */
+    boolean isSubtotalOf(Payment other) {
+      return amount.compareTo(other.amount) == 0
+          && cells.stream()
+              .map(POSSIBLE_LABEL::matcher)
+              .filter(Matcher::find)
+              .map(label -> CsvHeader.stripSpace(label.replaceAll("").replace(":", "")))
+              .filter(name -> !name.isEmpty())
+              .anyMatch(
+                  name -> other.cells.stream().map(CsvHeader::stripSpace).anyMatch(name::equals));
     }
   }
 
@@ -183,6 +196,8 @@ final class TotalsDetector {
   private @Nullable Payment groupTotal;
 
   private final Map<String, Sum> sumsByCurrency = new HashMap<>();
+  private final Map<String, Sum> unlabelledSumsByCurrency = new HashMap<>();
+  private @Nullable Payment previousPayment;
   private Sum overallSum = Sum.EMPTY;
   private final BitSet alwaysFilledColumns = new BitSet();
   private boolean hasIdWithoutDigit;
@@ -211,7 +226,26 @@ final class TotalsDetector {
         groupTotal = total;
       }
     }
+    if (groupTotal == null) {
+      groupTotal = findTotalOfSingleRowGroups(payment, currency);
+    }
     return verdict;
+  }
+
+  /**
+   * Returns the subtotal of one adjacent row, or a labelled payment with the sum of the rows above
+   * that contain no label, or null.
+   */
+  private @Nullable Payment findTotalOfSingleRowGroups(Payment payment, String currency) {
+    Payment previous = previousPayment;
+    previousPayment = payment;
+    Sum sum = unlabelledSumsByCurrency.getOrDefault(currency, Sum.EMPTY);
+    if (!payment.containsLabel()) {
+      unlabelledSumsByCurrency.put(currency, sum.addPayment(payment));
+      return previous != null && previous.isSubtotalOf(payment) ? previous : null;
+    }
+    boolean isGrandTotal = sum.rowCount > 1 && payment.amount.compareTo(sum.total) == 0;
+    return isGrandTotal || (previous != null && payment.isSubtotalOf(previous)) ? payment : null;
   }
 
   /**

@@ -310,6 +310,12 @@ class CsvReaderTest {
             + " IT,1,3,7,EUR/Cy,1,3,3,EUR/Di,1,3,4,EUR/",
         "name,from,to,amount,currency/Al,1,3,50,EUR/Al"
             + " Total,1,3,50,EUR/Bo,1,3,6,EUR/Bo,1,3,7,EUR/Bo Total,1,3,13,EUR/",
+        "name,from,to,amount,currency/Al,1,3,50,EUR/Al Total,1,3,50,EUR/Bo,1,3,7,EUR/Bo"
+            + " Total,1,3,7,EUR/",
+        "name,from,to,amount,currency/Total Al,1,3,50,EUR/Al,1,3,50,EUR/Total"
+            + " Bo,1,3,7,EUR/Bo,1,3,7,EUR/",
+        "name,from,to,amount,currency/Al,1,3,50,EUR/Total IT,1,3,50,EUR/Bo,1,3,7,EUR/Total"
+            + " HR,1,3,7,EUR/Grand Total,1,3,57,EUR/",
         "from,to,amount,currency/1,3,10,EUR/1,3,10,EUR/1,3,10,EUR/1,3,30,EUR/",
         "name,from,to,amount,currency/Al,1,3,5,EUR/Bo,1,3,5,EUR/Cy,1,3,5,EUR/Razem,1,3,15,EUR/Di,1,3,5,EUR/",
         "name,from,to,amount,currency/Al,1,3,51,EUR/Bo,1,3,62,EUR/Cy,1,3,73,EUR/Razem,1,3,135,EUR/",
