@@ -90,11 +90,7 @@ By reading, unless one says that it was seen.
 
 **Ordering**
 
-- Followers of 0.4.0 may replace a leader that defers a request.
-- After a partition of over 60 s, readings of other regions' clocks can stay stale for 5 s, and a commit whose deadline falls there could fail. A pause of 68 s did not show it.
-- One region with fast clocks, and another that is cut off inbound only, may defer timely commits.
 - Seen once, on starved cores: a region had no receipt for 28 s after a restart of all its voters, beside a liar elsewhere and with a third region down.
-- Seen: voters of 0.4.0 log `invalid_peer_message` during a `bank move`.
 
 **Operators' tools**
 

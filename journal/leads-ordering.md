@@ -17,6 +17,7 @@ Independent, model-run tests and readings suspected these. The ones that were bu
 | `correctDay` leaves open reservations behind | Rules version 5 moves them. `MovedBankLimitTest`. |
 | New transfers wait behind retries of a gap | Retries have [their own queue](bugs/expired-retries-block-later-ones.md). Not run again with a capped backfill. |
 | A logged batch's only listing cut vanishes with a retired chain | A surviving chain's first header of the new network epoch lists all its imports, and a batch that no such header imports is never needed. `ImportRulesTest.listsTheHashOfEachImportThatNoCutOfItsNetworkEpochProves`. No simulation reaches the lost cut. |
+| One region with fast clocks, and another that is cut off inbound only, defer timely commits | Batches with old imports would raise the bound on the latter's time, but they stop arriving within 4 s. The bound stayed 81 ms above the real time for 155 s. `LateRequestTest.timelyCommitSucceedsWhileOneRegionIsFastAndAnotherReceivesNothing`. |
 
 ## Bounded, and left as they are
 
@@ -30,6 +31,7 @@ Independent, model-run tests and readings suspected these. The ones that were bu
 | A logged batch's lost cut, and a mass expiry | Neither was changed. A million expiries take 50 s by [a measured choice](mass-expiry.md): 1,024 per cut delayed other banks' receipts by over 100 ms. No simulation reaches the lost cut. |
 | The balance index lags after a quarantine | It yields to ordering by design. |
 | Followers of 0.4.0 replace a leader that defers a request | Only during a rolling upgrade, for a doubtful deadline or hundreds of old IDs. It costs a view. Released followers cannot change, and a leader that deferred nothing for them would pay late commits. |
+| Voters of 0.4.0 log `invalid_peer_message` during a `bank move` | They do not know [the poll of the new home](bugs/move-into-backfill.md). A poll costs each a line and one of 500 signatures a second, closes no connection, and delays the move by 2 s. No alert uses that event. Polling only under rules 5 would leave an upgraded network without the check until then. |
 
 ## Not settled
 

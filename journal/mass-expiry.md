@@ -26,3 +26,4 @@ All reservations expired, and nothing was refused. The worst region's p99 by sec
 In the first row, expiries were 14% of a replica's CPU time. Its later slow seconds match six full collections of 60 to 70 ms, which freed only 10 to 30% of the heap: a million reservations and their snapshot are nearly 192 MiB.
 We take the slow start for code that was not compiled yet. The second row had no full collection, so **the aim is met, with 40 ms.** The price is that a million expiries take about 50 s instead of 25.
 A commit after the deadline fails in any case, but the funds stay held until the expiry.
+`ReservationTest.fundsOfManyReservationsAreAvailableInTheCutAfterTheirDeadline` is an expected failure for that. It passes with 512 reservations.

@@ -13,6 +13,7 @@ The pause causes neither a complaint about the coordinator nor the installation 
 **What can still wait for the disk.** A replay and the installation of a snapshot; a single cut of over 130,000 entries; the buffered append of a configuration proof; and reading a payload from the log, once 48 MiB of batches are unexecuted.
 
 **Tests.** `WriteBacklogTest`, `StoreBacklogTest` and `StaggeredStartTest.startsIfTheLedgerPassesItsShareBetweenTwoCalls`.
+`ConfigurationProofStoreTest.addsAProofWithoutUsingTheDiskOnTheCallingThread` is an expected failure for the proof's append. The other four waits have no test.
 
 ## A leader whose execution pauses alone
 

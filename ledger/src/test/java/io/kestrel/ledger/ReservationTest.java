@@ -16,6 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReservationTest {
   private final SettlementDriver banks = new SettlementDriver(Rules.LATEST);
@@ -139,6 +140,24 @@ class ReservationTest {
     assertThat(banks.runTransfer(0, banks.createReservation(1, 10, 1, 1)))
         .isEqualTo(ResultCode.RESERVED);
     assertThat(snapshot.toBytes()).isEqualTo(snapshotBytes);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cut has at most 512 expiries; see journal/mass-expiry.md.",
+      withExceptions = AssertionError.class)
+  void fundsOfManyReservationsAreAvailableInTheCutAfterTheirDeadline() {
+    int reservationCount = 2_048;
+    banks.runCommand(new RegistryOperation.SetCreditLimit(0, reservationCount));
+    for (int index = 0; index < reservationCount; index++) {
+      banks.runTransfer(0, banks.createReservation(0, 10, 1, 1));
+    }
+
+    banks.advanceTime(2);
+    banks.executeEmptyCut();
+
+    assertThat(banks.runTransfer(0, banks.createPayment(0, 10, reservationCount)))
+        .isEqualTo(ResultCode.OK);
   }
 
   private TransferEntry openReservation(long amount) {

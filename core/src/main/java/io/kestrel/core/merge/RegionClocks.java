@@ -35,7 +35,10 @@ public final class RegionClocks {
 
   private static final long QUERY_INTERVAL_MILLIS = 5_000;
 
-  /** Applies until a voter's second reading, since the first has waited for a handshake. */
+  /**
+   * Applies until a voter's second reading, since the first has waited for a handshake, and to an
+   * unanswered query while the voter's chain returns.
+   */
   private static final long INITIAL_QUERY_INTERVAL_MILLIS = 1_000;
 
   /** Spreads the handshakes of a large network. */
@@ -68,6 +71,7 @@ public final class RegionClocks {
   /** All times are by this replica's monotonic clock. */
   private static final class VoterClock {
     final long firstQueryMillis;
+    long lastQueryMillis;
     long nextQueryMillis;
     long readingCount;
     long lastReadingMillis;
@@ -77,7 +81,15 @@ public final class RegionClocks {
 
     VoterClock(long nowMillis) {
       firstQueryMillis = nowMillis;
+      lastQueryMillis = nowMillis;
       nextQueryMillis = nowMillis;
+    }
+
+    void expediteUnansweredQuery() {
+      if (lastReadingMillis < lastQueryMillis) {
+        nextQueryMillis =
+            Math.min(nextQueryMillis, lastQueryMillis + INITIAL_QUERY_INTERVAL_MILLIS);
+      }
     }
 
     /** Keeps the earlier bound if it is tighter, unless the reading shows that it is too low. */
@@ -209,6 +221,7 @@ public final class RegionClocks {
         .forEachOrdered(
             entry -> {
               VoterClock clock = entry.getValue();
+              clock.lastQueryMillis = nowMillis;
               clock.nextQueryMillis =
                   nowMillis
                       + (clock.readingCount < 2
@@ -223,8 +236,13 @@ public final class RegionClocks {
     for (int clusterId : ledger.getTopology().clusterIds()) {
       Chain chain = chains.findChain(clusterId);
       if (chain != null && clusterId != chains.getOwnClusterId()) {
+        // The first batch after a long absence makes all readings of its region too old.
+        boolean isReturning = chain.isReturning(scheduler.getMonotonicNanos());
         for (Voter voter : chain.getConfiguration().voters()) {
           VoterClock clock = clocksByVoter.get(voter.getIdentityKey());
+          if (clock != null && isReturning) {
+            clock.expediteUnansweredQuery();
+          }
           clocks.put(voter.getIdentityKey(), clock == null ? new VoterClock(nowMillis) : clock);
         }
       }

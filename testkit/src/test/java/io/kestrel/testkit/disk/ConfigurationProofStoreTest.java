@@ -1,6 +1,7 @@
 package io.kestrel.testkit.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.core.store.ConfigurationProofStore;
@@ -24,6 +25,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConfigurationProofStoreTest {
   private static final int CLUSTER_ID = 3;
@@ -54,6 +56,19 @@ class ConfigurationProofStoreTest {
     assertThat(store.read(CLUSTER_ID + 1, 0, 10)).isEmpty();
     assertThat(store.findFirstMissingEpoch(CLUSTER_ID, 0)).isEqualTo(2);
     assertThat(store.findFirstMissingEpoch(CLUSTER_ID, 3)).isEqualTo(5);
+  }
+
+  /** The replica thread makes this call when it executes the end of an epoch. */
+  @Test
+  @ExpectedToFail(
+      value = "The calling thread writes; see journal/bugs/slow-disk-blocks-ordering.md.",
+      withExceptions = AssertionError.class)
+  void addsAProofWithoutUsingTheDiskOnTheCallingThread() {
+    StorageHarness harness = new StorageHarness(1);
+    ConfigurationProofStore store = harness.openStorage().proofs();
+    harness.disk.scheduleFailure(0);
+
+    assertThatCode(() -> store.addOrReplace(createProof(0))).doesNotThrowAnyException();
   }
 
   @ParameterizedTest

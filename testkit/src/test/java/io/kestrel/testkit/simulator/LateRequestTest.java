@@ -330,6 +330,47 @@ class LateRequestTest {
     assertCommitSucceeds(reservation);
   }
 
+  /** The partition ends at each phase of the queries of the other regions' clocks. */
+  @ParameterizedTest
+  @ValueSource(ints = {70, 71, 72, 73, 74})
+  void timelyCommitSucceedsJustAfterALongPartition(int partitionSeconds) {
+    homeId = 1;
+    startNetwork(0);
+    Instant deadline = getTimeIn(partitionSeconds * 1_000L + 7_000);
+    TransferReceipt reservation = createReservation(deadline);
+    // The queries reach their regular interval.
+    simulation.runFor(Duration.ofSeconds(3));
+    Cancellable partition =
+        simulation.getLinks().cutLinks((from, to) -> !from.region().equals(to.region()));
+    simulation.runFor(Duration.between(getTimeIn(0), deadline.minusMillis(3_500)));
+    partition.cancel();
+    simulation.runFor(Duration.ofMillis(2_500));
+
+    assertCommitSucceeds(reservation);
+  }
+
+  /** Further batches with old imports would raise the bound on the time of the region. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 150})
+  void timelyCommitSucceedsWhileOneRegionIsFastAndAnotherReceivesNothing(int outageSeconds) {
+    simulation.getReplicas(2).forEach(voter -> voter.setClockOffsetMillis(3_600_000));
+    startNetwork(0);
+    Instant deadline = getTimeIn(outageSeconds * 1_000L);
+    TransferReceipt reservation = createReservation(deadline);
+    cutInboundLinks(1);
+    simulation.runFor(Duration.between(getTimeIn(0), deadline.minusMillis(2_500)));
+
+    assertCommitSucceeds(reservation);
+  }
+
+  private void cutInboundLinks(int clusterId) {
+    String region = simulation.getReplicas(clusterId).getFirst().getHost().region();
+    var _ =
+        simulation
+            .getLinks()
+            .cutLinks((from, to) -> !from.region().equals(region) && to.region().equals(region));
+  }
+
   /** In each other region, the clocks differ by seconds, and one is wrong by an hour. */
   @ParameterizedTest
   @ValueSource(longs = {-3_600_000, 3_600_000})
