@@ -348,8 +348,8 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A read-back hid what else `status --wait` waited for](bugs/read-back-hides-other-waits.md)
 - [A pacs.008 at the gateway took twice its timeout](bugs/message-takes-two-timeouts.md)
 - [A resent pacs.002 for a branch's bank acted on its head office's reservation](bugs/branch-answer-acts-on-head-office.md)
-- [Restarted voters release a cancelled learner without a read-back](bugs/restart-forgets-cancelled-learner.md)
 - [A timely commit failed just after a long partition](bugs/old-readings-fail-timely-commit.md)
+- [A voter without links to other regions failed timely commits](bugs/voter-without-readings.md)
 
 ## Bugs found after release 0.3.0
 

@@ -90,7 +90,7 @@ By reading, unless one says that it was seen.
 
 **Ordering**
 
-- Seen once, on starved cores: a region had no receipt for 28 s after a restart of all its voters, beside a liar elsewhere and with a third region down.
+- Seen once, on starved cores: a region had no receipt for 28 s after a restart of all its voters, beside a liar elsewhere and with a third region down. In 72 simulations of that, with each kind of liar, it took at most 4.3 s, or 7 s with pauses of up to 300 ms on every replica.
 
 **Operators' tools**
 

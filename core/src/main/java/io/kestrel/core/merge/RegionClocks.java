@@ -17,6 +17,7 @@ import io.kestrel.protocol.membership.Voter;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -68,6 +69,22 @@ public final class RegionClocks {
     }
   }
 
+  /** The offsets of one region's voters, in ascending order. */
+  private record Readings(List<Long> offsetsMillis, int faultTolerance) {
+    boolean hasBound() {
+      return offsetsMillis.size() > faultTolerance;
+    }
+
+    /** Returns whether liars cannot make the bound late either. */
+    boolean isSufficient() {
+      return offsetsMillis.size() > 2 * faultTolerance;
+    }
+
+    long getMaxOffsetMillis() {
+      return offsetsMillis.get(faultTolerance);
+    }
+  }
+
   /** All times are by this replica's monotonic clock. */
   private static final class VoterClock {
     final long firstQueryMillis;
@@ -107,6 +124,7 @@ public final class RegionClocks {
   private final Ledger ledger;
   private final PeerDirectory directory;
   private final ClusterClock clusterClock;
+  private final PeerClockBounds peerBounds;
   private final Network network;
   private final Scheduler scheduler;
   private Map<PublicKey, VoterClock> clocksByVoter = new LinkedHashMap<>();
@@ -117,12 +135,14 @@ public final class RegionClocks {
       Ledger ledger,
       PeerDirectory directory,
       ClusterClock clusterClock,
+      PeerClockBounds peerBounds,
       Network network,
       Scheduler scheduler) {
     this.chains = chains;
     this.ledger = ledger;
     this.directory = directory;
     this.clusterClock = clusterClock;
+    this.peerBounds = peerBounds;
     this.network = network;
     this.scheduler = scheduler;
   }
@@ -174,28 +194,34 @@ public final class RegionClocks {
     if (headerTimeMillis == MajorityClock.UNBOUNDED) {
       return headerTimeMillis;
     }
+    Readings readings = collectReadings(foreign);
+    long timeMillis =
+        readings.hasBound()
+            ? readings.getMaxOffsetMillis() + getMonotonicMillis()
+            : MajorityClock.UNBOUNDED;
+    if (!readings.isSufficient()) {
+      // The selected reading, if any, may be a liar's and arbitrarily late.
+      timeMillis = Math.min(timeMillis, headerTimeMillis + MAX_BACKDATING_MILLIS);
+      timeMillis = Math.min(timeMillis, peerBounds.computeMaxTimeMillis(foreign.getClusterId()));
+    }
+    return Math.max(headerTimeMillis, timeMillis);
+  }
+
+  private Readings collectReadings(Chain foreign) {
     long minReadingMillis =
         TimeUnit.NANOSECONDS.toMillis(foreign.getLastLink().getArrivalNanos())
             - MAX_MISSED_READING_COUNT * directory.scaleInterval(QUERY_INTERVAL_MILLIS);
     Configuration configuration = foreign.getConfiguration();
-    long[] offsetsMillis =
+    List<Long> offsetsMillis =
         configuration.voters().stream()
             .map(voter -> clocksByVoter.get(voter.getIdentityKey()))
             .filter(Objects::nonNull)
             .filter(clock -> clock.readingCount > 0 && clock.lastReadingMillis >= minReadingMillis)
-            .mapToLong(clock -> clock.maxOffsetMillis)
+            .map(clock -> clock.maxOffsetMillis)
             .sorted()
-            .toArray();
-    int faultTolerance = Configuration.computeFaultTolerance(configuration.voters().size());
-    long timeMillis =
-        offsetsMillis.length > faultTolerance
-            ? offsetsMillis[faultTolerance] + getMonotonicMillis()
-            : MajorityClock.UNBOUNDED;
-    if (offsetsMillis.length <= 2 * faultTolerance) {
-      // The selected reading, if any, may be a liar's and arbitrarily late.
-      timeMillis = Math.min(timeMillis, headerTimeMillis + MAX_BACKDATING_MILLIS);
-    }
-    return Math.max(headerTimeMillis, timeMillis);
+            .toList();
+    return new Readings(
+        offsetsMillis, Configuration.computeFaultTolerance(configuration.voters().size()));
   }
 
   /** The median corrects a slow clock, but is too early if the peers' reports were delayed. */
@@ -213,6 +239,7 @@ public final class RegionClocks {
     isQuerying = true;
     long nowMillis = getMonotonicMillis();
     updateVoters(nowMillis);
+    updatePeerBounds();
     byte[] query = new Message(true, nowMillis, 0).toBytes();
     clocksByVoter.entrySet().stream()
         .filter(entry -> entry.getValue().nextQueryMillis <= nowMillis)
@@ -233,21 +260,40 @@ public final class RegionClocks {
 
   private void updateVoters(long nowMillis) {
     Map<PublicKey, VoterClock> clocks = new LinkedHashMap<>();
-    for (int clusterId : ledger.getTopology().clusterIds()) {
-      Chain chain = chains.findChain(clusterId);
-      if (chain != null && clusterId != chains.getOwnClusterId()) {
-        // The first batch after a long absence makes all readings of its region too old.
-        boolean isReturning = chain.isReturning(scheduler.getMonotonicNanos());
-        for (Voter voter : chain.getConfiguration().voters()) {
-          VoterClock clock = clocksByVoter.get(voter.getIdentityKey());
-          if (clock != null && isReturning) {
-            clock.expediteUnansweredQuery();
-          }
-          clocks.put(voter.getIdentityKey(), clock == null ? new VoterClock(nowMillis) : clock);
+    for (Chain chain : listForeignChains()) {
+      // The first batch after a long absence makes all readings of its region too old.
+      boolean isReturning = chain.isReturning(scheduler.getMonotonicNanos());
+      for (Voter voter : chain.getConfiguration().voters()) {
+        VoterClock clock = clocksByVoter.get(voter.getIdentityKey());
+        if (clock != null && isReturning) {
+          clock.expediteUnansweredQuery();
         }
+        clocks.put(voter.getIdentityKey(), clock == null ? new VoterClock(nowMillis) : clock);
       }
     }
     clocksByVoter = clocks;
+  }
+
+  private void updatePeerBounds() {
+    Map<Integer, Long> offsetsMillis = new LinkedHashMap<>();
+    for (Chain chain : listForeignChains()) {
+      Readings readings = collectReadings(chain);
+      if (readings.hasBound()) {
+        offsetsMillis.put(chain.getClusterId(), readings.getMaxOffsetMillis());
+      }
+      if (!readings.isSufficient()) {
+        peerBounds.queryVoters();
+      }
+    }
+    peerBounds.setOwnOffsets(offsetsMillis);
+  }
+
+  private List<Chain> listForeignChains() {
+    return ledger.getTopology().clusterIds().stream()
+        .filter(clusterId -> clusterId != chains.getOwnClusterId())
+        .map(chains::findChain)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private long getMonotonicMillis() {

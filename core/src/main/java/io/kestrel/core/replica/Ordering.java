@@ -15,6 +15,7 @@ import io.kestrel.core.failover.CoordinatorMonitor;
 import io.kestrel.core.failover.LeaderMonitor;
 import io.kestrel.core.merge.ImportRules;
 import io.kestrel.core.merge.MajorityClock;
+import io.kestrel.core.merge.PeerClockBounds;
 import io.kestrel.core.merge.RegionClocks;
 import io.kestrel.core.pool.AdmissionPolicy;
 import io.kestrel.core.pool.CommandSlots;
@@ -63,6 +64,7 @@ final class Ordering {
   final EvidenceRecorder evidence;
   final EpochChangeRules epochChanges;
   final AcceptanceVoter acceptanceVoter;
+  final PeerClockBounds peerClockBounds;
   final RegionClocks regionClocks;
 
   private final SigningContext signing;
@@ -126,9 +128,17 @@ final class Ordering {
             () -> pacer.getIntervalNanos() - pacer.getBaseIntervalNanos(),
             environment);
     checker = new RequestChecker<>(signing, idIndex, storage.entries(), environment);
+    peerClockBounds =
+        new PeerClockBounds(chains, directory, environment.network(), environment.scheduler());
     regionClocks =
         new RegionClocks(
-            chains, ledger, directory, state.clock, environment.network(), environment.scheduler());
+            chains,
+            ledger,
+            directory,
+            state.clock,
+            peerClockBounds,
+            environment.network(),
+            environment.scheduler());
     requests = createRequestPool(coverage);
     controlRecords =
         new ControlRecordPool(

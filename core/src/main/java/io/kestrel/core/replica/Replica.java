@@ -412,6 +412,8 @@ public final class Replica {
         (_, message) -> ordering.readBarriers.onMessage(message));
     dispatcher.addRoute(
         Topic.CLOCK_READINGS, Senders.KNOWN_PEERS, ordering.regionClocks::onMessage);
+    dispatcher.addRoute(
+        Topic.CLOCK_BOUNDS, Senders.OWN_CLUSTER, ordering.peerClockBounds::onMessage);
     dispatcher.addRoute(Topic.HEALTH, Senders.OWN_CLUSTER, health::onMessage);
     dispatcher.addRoute(
         Topic.ACCEPTANCES, Senders.KNOWN_PEERS, ordering.acceptanceVoter::onMessage);

@@ -19,7 +19,8 @@ public enum Topic {
   HEALTH(false),
   ACCEPTANCES(false),
   READ_BARRIERS(false),
-  CLOCK_READINGS(false);
+  CLOCK_READINGS(false),
+  CLOCK_BOUNDS(false);
 
   private final boolean bulk;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.core.chain.ClusterClock;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.merge.MajorityClock;
+import io.kestrel.core.merge.PeerClockBounds;
 import io.kestrel.core.merge.RegionClocks;
 import io.kestrel.core.pool.AdmissionPolicy;
 import io.kestrel.core.pool.IndexCoverage;
@@ -563,6 +564,7 @@ class RequestPoolTest {
             harness.executor.getLedger(),
             directory,
             clock,
+            new PeerClockBounds(harness.chains, directory, new RecordingNetwork(), scheduler),
             new RecordingNetwork(),
             scheduler);
     return new MajorityClock(harness.chains, clock, regionClocks, scheduler);

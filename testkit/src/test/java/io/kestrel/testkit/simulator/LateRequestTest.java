@@ -8,6 +8,7 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.merge.MajorityClock;
 import io.kestrel.core.merge.RegionClocks;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -361,6 +362,68 @@ class LateRequestTest {
     simulation.runFor(Duration.between(getTimeIn(0), deadline.minusMillis(2_500)));
 
     assertCommitSucceeds(reservation);
+  }
+
+  /** The quorum needs a voter that has the other regions' batches only from its peers. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void timelyCommitsSucceedAlthoughANeededVoterReachesNoOtherRegion(boolean isRestarted) {
+    homeId = 1;
+    startNetwork(0);
+    SimulatedReplica voter = cutForeignLinksOfANeededVoter();
+    if (isRestarted) {
+      voter.kill();
+      voter.start();
+    }
+    simulation.runFor(Duration.ofSeconds(isRestarted ? 10 : 70));
+    long viewChangeCount = simulation.getLog().getCount("view_changed");
+
+    for (int count = 0; count < 5; count++) {
+      assertCommitSucceeds(createReservation(getTimeIn(3_000)));
+    }
+
+    assertThat(simulation.getLog().getCount("view_changed")).isEqualTo(viewChangeCount);
+  }
+
+  @Test
+  void oneLyingPeerCannotLowerTheBoundOfAVoterThatReachesNoOtherRegion()
+      throws ReflectiveOperationException {
+    startNetwork(0);
+    SimulatedReplica voter = cutForeignLinksOfANeededVoter();
+    backdateOtherRegions(3, 4_000);
+    simulation.runFor(Duration.ofSeconds(70));
+    Object liarClocks =
+        ReviewScenario.readField(
+            requireNonNull(simulation.findLeader(homeId)).getReplica(), "ordering", "regionClocks");
+    for (Object clock :
+        ((Map<?, ?>) ReviewScenario.readField(liarClocks, "clocksByVoter")).values()) {
+      ReviewScenario.getAccessibleField(clock, "maxOffsetMillis").setLong(clock, 0);
+      ReviewScenario.getAccessibleField(clock, "nextQueryMillis").setLong(clock, Long.MAX_VALUE);
+    }
+    simulation.runFor(Duration.ofSeconds(3));
+
+    MajorityClock clock =
+        (MajorityClock)
+            ReviewScenario.readField(voter.getReplica(), "ordering", "requests", "majorityClock");
+    assertThat(
+            clock.computeMaxTimeMillis(
+                simulation.getGenesis().getTopology(), MajorityClock.MAX_SAMPLE_COUNT))
+        .isBetween(getTimeIn(0).toEpochMilli(), getTimeIn(500).toEpochMilli());
+  }
+
+  private SimulatedReplica cutForeignLinksOfANeededVoter() {
+    List<SimulatedReplica> followers = new ArrayList<>(simulation.getReplicas(homeId));
+    followers.remove(simulation.findLeader(homeId));
+    followers.getFirst().kill();
+    SimulatedReplica voter = followers.getLast();
+    var _ =
+        simulation
+            .getLinks()
+            .cutLinks(
+                (from, to) ->
+                    !from.region().equals(to.region())
+                        && (from.equals(voter.getHost()) || to.equals(voter.getHost())));
+    return voter;
   }
 
   private void cutInboundLinks(int clusterId) {
