@@ -350,6 +350,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A resent pacs.002 for a branch's bank acted on its head office's reservation](bugs/branch-answer-acts-on-head-office.md)
 - [A timely commit failed just after a long partition](bugs/old-readings-fail-timely-commit.md)
 - [A voter without links to other regions failed timely commits](bugs/voter-without-readings.md)
+- [The repair of a slow archive blocked a retirement for minutes](bugs/slow-store-repairs-slowly.md)
 
 ## Bugs found after release 0.3.0
 

@@ -5,6 +5,7 @@ import io.kestrel.core.store.ArchiveStore;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.EntryTask;
 import io.kestrel.core.store.PositionRange;
+import io.kestrel.ledger.Archive;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.command.ArchiveLocation;
 import io.kestrel.protocol.command.ArchivedRange;
@@ -99,9 +100,7 @@ final class RangeUpload {
         case ArchiveObject.Segment segment -> uploadSegment(segment, onFinished);
         case ArchiveObject.Manifest manifest ->
             createObject(manifest.formatKey(), manifest.run().manifest().toBytes(), onFinished);
-        case ArchiveObject.PartitionGroup group ->
-            copyPartitions(
-                group, group.run().getFirstPartition(group.group()), new ByteWriter(), onFinished);
+        case ArchiveObject.PartitionGroup group -> uploadGroup(group, onFinished);
       }
     }
   }
@@ -183,6 +182,25 @@ final class RangeUpload {
             onPage.accept(page);
           }
         });
+  }
+
+  /** A repair copies a group that is intact in the replaced range, instead of each partition. */
+  private void uploadGroup(ArchiveObject.PartitionGroup group, Consumer<String> onFinished) {
+    RunObjects run = group.run();
+    Runnable copyEachPartition =
+        () ->
+            copyPartitions(
+                group, run.getFirstPartition(group.group()), new ByteWriter(), onFinished);
+    Archive archive = context.getHistory().archive();
+    ArchivedRange replaced = archive == null ? null : archive.findRange(range.start());
+    if (replaced == null) {
+      copyEachPartition.run();
+      return;
+    }
+    runStep(
+        () -> new RunObjects(replaced, run.manifest()).readGroup(openStore(), group.group()),
+        _ -> copyEachPartition.run(),
+        content -> createObject(run.formatGroupKey(group.group()), content, onFinished));
   }
 
   private void copyPartitions(

@@ -3,10 +3,13 @@ package io.kestrel.core.sync.archive;
 import io.kestrel.core.store.ArchiveStore;
 import io.kestrel.core.store.IdRows;
 import io.kestrel.core.store.RunManifest;
+import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.protocol.command.IdRun;
 import io.kestrel.protocol.transfer.TransferKey;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The objects of an archived ID run: its manifest, and its partitions in groups. A partition is its
@@ -43,6 +46,26 @@ public record RunObjects(ArchivedRange range, RunManifest manifest) {
     byte[] bytes =
         readBytes(store, partition, 0, manifest.getHeader().getPartitionBytes(partition));
     manifest.verifyPartition(partition, bytes);
+    return bytes;
+  }
+
+  /** Reads all partitions of {@code group} with one request. */
+  byte[] readGroup(ArchiveStore store, int group) {
+    RunManifest.Header header = manifest.getHeader();
+    int firstPartition = getFirstPartition(group);
+    int endPartition = getFirstPartition(group + 1);
+    int length = IntStream.range(firstPartition, endPartition).map(header::getPartitionBytes).sum();
+    byte[] bytes = readBytes(store, firstPartition, 0, length);
+    if (bytes.length != length) {
+      throw new VerificationException(
+          "group=%d has length=%d, expected %d".formatted(group, bytes.length, length));
+    }
+    int offset = 0;
+    for (int partition = firstPartition; partition < endPartition; partition++) {
+      int end = offset + header.getPartitionBytes(partition);
+      manifest.verifyPartition(partition, Arrays.copyOfRange(bytes, offset, end));
+      offset = end;
+    }
     return bytes;
   }
 
