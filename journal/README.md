@@ -351,6 +351,8 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A timely commit failed just after a long partition](bugs/old-readings-fail-timely-commit.md)
 - [A voter without links to other regions failed timely commits](bugs/voter-without-readings.md)
 - [The repair of a slow archive blocked a retirement for minutes](bugs/slow-store-repairs-slowly.md)
+- [A paid return was rejected once the ledger reached its foreign reference](bugs/foreign-reference-rejects-paid-return.md)
+- [A payee west of the payer could not match a settled payment](bugs/match-rejected-west-of-payer.md)
 
 ## Bugs found after release 0.3.0
 

@@ -82,7 +82,6 @@ By reading, unless one says that it was seen.
 
 **Payments and clients**
 
-- A foreign numeric `ClrSysRef` that later becomes a real position may turn a resend into `AM05`.
 - A batch's binding hash counts typographic punctuation. Removing it from details may equate different names in GBK or Shift-JIS.
 - Seen: each repetition of a large pacs.004 redoes the earlier pages, so 16,000 returns needed seven attempts. Each first follow-up by `TxId` alone searches all banks.
 - Seen: 3,000 reservations of a pacs.008 took 4.6 s against 1.8 s, because each makes a read. A camt.054 of 3,000 commits took 30 s against 10 s for the feed.

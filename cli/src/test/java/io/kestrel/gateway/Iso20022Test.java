@@ -25,6 +25,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -724,6 +726,51 @@ class Iso20022Test {
 
     assertFile(1, payment, 0, "ACSP", "--reserve-for=1h");
     assertFile(2, answer, 0, "ACSC");
+  }
+
+  @Test
+  void resendKeepsItsOutcomeAfterTheLedgerReachesItsForeignReference() throws IOException {
+    UUID uetr = UUID.randomUUID();
+    String report = assertFile(1, createMessage("pacs008", uetr), 0, "ACSC");
+    long reference = Long.parseLong(listValues(report, "ClrSysRef").getFirst()) + 20;
+    String order =
+        createMessage("pacs004", uetr)
+            .replace("</OrgnlUETR>", "</OrgnlUETR><OrgnlClrSysRef>" + reference + "</OrgnlClrSysRef>");
+    assertFile(2, order, 0, "ACSC");
+    Path file =
+        Files.writeString(
+            directory.resolve("credits.csv"),
+            IntStream.range(0, 40)
+                .mapToObj(index -> "CREDIT-" + index + ",100,200,0.01,EUR\n")
+                .collect(Collectors.joining("", "id,from,to,amount,currency\n", "")));
+    assertThat(network.runAsBank(1, "transfer", "submit", "--file=" + file).exitCode()).isZero();
+
+    assertThat(assertFile(2, order, 0, "ACSC")).contains("already_settled");
+    assertFile(2, order.replace("RETURN-1", "RETURN-2"), 1, "RJCT AM05");
+  }
+
+  /** The dates of the two time zones differ at every time of the day. */
+  @Test
+  void payeeWestOfThePayerMatchesItsPayment() throws Exception {
+    try (GatewayProcess eastern =
+            new GatewayProcess(network.getProfileFile(4), "-Duser.timezone=GMT+14:00");
+        GatewayProcess western =
+            new GatewayProcess(network.getProfileFile(1), "-Duser.timezone=GMT-12:00")) {
+      network.executeCommand(List.of(createEntry(4, "EASTDEF0", 400L)));
+      eastern.waitUntilReady();
+      western.waitUntilReady();
+      String message =
+          createMessage("pacs008", UUID.randomUUID())
+              .replace("AAAADEF0", "EASTDEF0")
+              .replace("FFFFAUS0", "AAAADEF0")
+              .replace(
+                  "<SttlmInf>",
+                  "<IntrBkSttlmDt>%s</IntrBkSttlmDt><SttlmInf>"
+                      .formatted(LocalDate.now(ZoneOffset.ofHours(14))));
+      assertPost(eastern, "", message, 200, "ACSC");
+
+      assertPost(western, "/match", message, 200, "ACSC");
+    }
   }
 
   @Test

@@ -5,7 +5,10 @@ import io.kestrel.protocol.transfer.Action;
 import io.kestrel.support.InputException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.time.Duration;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -115,6 +118,14 @@ public final class FileOptions {
     options.reservationDuration = reservationDuration;
     options.skipsHistory = isConfirmedNew;
     return options;
+  }
+
+  /**
+   * Returns the clock for a message's dates and times. A match has the payer's, whose time zone can
+   * be any.
+   */
+  Clock createMessageClock() {
+    return Clock.system(isMatch ? ZoneOffset.MAX : ZoneId.systemDefault());
   }
 
   /** Throws {@link InputException} for an option that does not apply to the input. */

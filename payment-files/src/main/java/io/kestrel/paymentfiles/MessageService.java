@@ -56,7 +56,7 @@ public final class MessageService implements AutoCloseable {
           new MessageReader(
               new RecordLimitInputStream(new ByteArrayInputStream(body)),
               spool,
-              Clock.system(ZoneId.systemDefault()));
+              options.createMessageClock());
       try {
         MessageHeader parsedHeader = reader.readMessage();
         spool.startReading();

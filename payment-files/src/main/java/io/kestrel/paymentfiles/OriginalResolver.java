@@ -38,12 +38,24 @@ record OriginalResolver(
           requireOriginal(
               incoming.getPayment(followUp.ids(), followUp.position(), followUp.route()));
     } catch (RefusalException refusal) {
-      return findOriginalOfFormerBank(refusal);
+      return wasBoundBeforeItsPosition()
+          ? new OriginalResolver(incoming, bindings, followUp.withoutPosition(), key, idDeriver)
+              .bindOriginal()
+          : findOriginalOfFormerBank(refusal);
     }
     if (isNamedByTxIdAlone() && !isRecorded(key) && !isExecuted(payment)) {
       rejectOtherBanks(payment);
     }
     return bindPayment(payment, /* isRouted= */ true);
+  }
+
+  /** Such a position was another system's reference, which the ledger has reached since. */
+  private boolean wasBoundBeforeItsPosition() {
+    if (followUp.position() == Entry.NO_POSITION || followUp.ids().listKeys().isEmpty()) {
+      return false;
+    }
+    TransferReceipt binding = incoming.ledger().findEntries(List.of(key)).get(key);
+    return binding != null && binding.getPosition() < followUp.position();
   }
 
   private TransferReceipt bindPayment(TransferReceipt payment, boolean isRouted) {

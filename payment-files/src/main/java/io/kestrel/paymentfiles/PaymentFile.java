@@ -76,7 +76,7 @@ public final class PaymentFile implements Closeable {
     try (RecordLimitInputStream input = new RecordLimitInputStream(Files.newInputStream(file))) {
       ResultWriter.Factory writerFactory =
           isXml
-              ? new MessageReader(input, spool, Clock.system(ZoneId.systemDefault())).readMessage()
+              ? new MessageReader(input, spool, options.createMessageClock()).readMessage()
               : new CsvReader(batch, options.decimalSeparator, options.controlTotal != null)
                   .readInstructions(input, spool);
       spool.startReading();
