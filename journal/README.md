@@ -353,6 +353,8 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The repair of a slow archive blocked a retirement for minutes](bugs/slow-store-repairs-slowly.md)
 - [A paid return was rejected once the ledger reached its foreign reference](bugs/foreign-reference-rejects-paid-return.md)
 - [A payee west of the payer could not match a settled payment](bugs/match-rejected-west-of-payer.md)
+- [`recover` ignored a quarantined segment](bugs/recover-ignores-quarantined-segment.md)
+- [`recover` reported a gap in entries that a reachable archive held](bugs/recover-skips-reachable-archive.md)
 
 ## Bugs found after release 0.3.0
 

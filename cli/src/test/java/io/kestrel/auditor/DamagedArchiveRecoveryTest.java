@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -102,20 +103,53 @@ class DamagedArchiveRecoveryTest {
   void joinsAnArchiveWithTheEntriesThatFollowItsLastSegment() throws IOException {
     Path archive = writeArchive("archive");
     Files.delete(archive.resolve("segment-2.name"));
-    Path entries = Files.createDirectories(directory.resolve("disk/entries"));
-    Files.write(
-        entries.resolve(
-            IntactBlockScanner.formatFileName(SegmentLayout.DEFAULT.getSegmentRange(2))),
-        OBJECTS.get(2));
+    writeSegment("disk", 2, "", OBJECTS.get(2));
 
     assertThat(extractArchive(archive).exitCode()).isZero();
 
     assertThat(runRecover("inspect", archive + ".extracted").output())
         .contains("Lost", "an archive of 131072 entries")
         .doesNotContain("shows entries");
-    assertThat(runRecover("inspect", archive + ".extracted", entries.getParent()).output())
+    assertThat(runRecover("inspect", archive + ".extracted", directory.resolve("disk")).output())
         .contains("any entry from position %d on".formatted(lastRequestEnd))
         .doesNotContain("an archive of");
+  }
+
+  @Test
+  void readsTheIntactBlocksOfQuarantinedSegments() throws IOException {
+    writeSegment("disk", 0, "", OBJECTS.get(0));
+    flipBit(writeSegment("disk", 1, ".damaged", OBJECTS.get(1)), OBJECTS.get(1).length - 3);
+    writeSegment("disk", 2, ".damaged", OBJECTS.get(2));
+
+    assertThat(runRecover("inspect", directory.resolve("disk")).output())
+        .contains("any entry from position %d on".formatted(lastRequestEnd));
+  }
+
+  @Test
+  void prefersAnyOtherSourceToASegmentOfADivergedExecution() throws IOException {
+    ByteArrayOutputStream diverged = new ByteArrayOutputStream();
+    SealedSegmentWriter.writeSegment(
+        SegmentLayout.DEFAULT, 1, _ -> Collections.nCopies(128, new byte[1]), diverged);
+    writeSegment("first", 0, "", OBJECTS.get(0));
+    writeSegment("first", 1, ".damaged", diverged.toByteArray());
+    writeSegment("first", 2, "", OBJECTS.get(2));
+    writeSegment("second", 1, "", OBJECTS.get(1));
+
+    assertThat(runRecover("inspect", directory.resolve("first")).output())
+        .contains("shows entries up to size=196608");
+    assertThat(
+            runRecover("inspect", directory.resolve("first"), directory.resolve("second")).output())
+        .contains("any entry from position %d on".formatted(lastRequestEnd));
+  }
+
+  private Path writeSegment(String diskName, int index, String suffix, byte[] content)
+      throws IOException {
+    return Files.write(
+        Files.createDirectories(directory.resolve(diskName, "entries"))
+            .resolve(
+                IntactBlockScanner.formatFileName(SegmentLayout.DEFAULT.getSegmentRange(index))
+                    + suffix),
+        content);
   }
 
   private Path writeArchive(String name) throws IOException {

@@ -80,6 +80,10 @@ public record JoinedLedger(
     }
     sources.forEach(source -> copies.addAll(source.listCopies()));
     sources.forEach(source -> copies.add(source::visitEarlierLoggedEntries));
+    copies.add(
+        new ArchivedEntries(
+            sources.stream().flatMap(source -> source.listArchives().stream()).toList()));
+    sources.forEach(source -> copies.addAll(source.listQuarantinedCopies()));
     SurvivingEntries entries = new SurvivingEntries(copies);
     long end = sources.stream().mapToLong(RecoverySource::getStoredEnd).max().orElseThrow();
     Snapshot snapshot = end > head.size() ? base.readSnapshot() : null;
@@ -137,8 +141,10 @@ public record JoinedLedger(
       entries.scanRange(new PositionRange(firstPosition, head.size()), visitor);
     }
     PositionRange range = new PositionRange(head.size(), Long.MAX_VALUE);
-    sources.forEach(
-        source -> new SurvivingEntries(source.listCopies()).visitCopies(range, visitor));
+    for (RecoverySource source : sources) {
+      new SurvivingEntries(source.listCopies()).visitCopies(range, visitor);
+      new SurvivingEntries(source.listQuarantinedCopies()).visitCopies(range, visitor);
+    }
     uncommitted.forEach(suffix -> suffix.visitEntries(range, visitor));
   }
 }

@@ -44,6 +44,8 @@ public final class RecoverySource {
   private final TreeHead head;
   private final @Nullable SnapshotCertificate certificate;
   private final List<SurvivingEntries.Copy> copies = new ArrayList<>();
+  private final List<SurvivingEntries.Copy> quarantinedCopies = new ArrayList<>();
+  private final List<ArchivedEntries.Reference> archives;
   private final ExecutedLog log;
   private final long storedEnd;
   private final boolean hasDamagedLog;
@@ -79,6 +81,10 @@ public final class RecoverySource {
     snapshotSequence = snapshot == null ? -1 : snapshot.sequence();
     snapshotHead = (snapshot == null ? new MerkleFrontier() : snapshot.frontier()).getTreeHead();
     certificate = readCertificates();
+    archives =
+        snapshot == null
+            ? List.of()
+            : ArchivedEntries.listReferences(snapshot.ledgerState(), directory);
     log =
         ExecutedLog.executeLog(directory, genesis, snapshot, locks, certifiedHeads)
             .internEntries(pool);
@@ -93,16 +99,23 @@ public final class RecoverySource {
         FileStorage.isDataDirectory(directory)
             ? new IntactBlockScanner(new BadSectorDirectory(FileStorage.openEntries(directory)))
             : null;
-    storedEnd = blocks == null ? 0 : blocks.findEnd();
+    long ownEnd = blocks == null ? 0 : blocks.findEnd();
+    long quarantinedEnd = 0;
     if (blocks != null) {
       copies.add(blocks::visitEntries);
+      IntactBlockScanner quarantined =
+          IntactBlockScanner.createForQuarantinedFiles(
+              openSubdirectory(directory, DirectoryStorage.ENTRIES_DIRECTORY));
+      quarantinedCopies.add(quarantined::visitEntries);
+      quarantinedEnd = quarantined.findEnd();
     }
+    storedEnd = Math.max(ownEnd, quarantinedEnd);
     if (Files.isDirectory(directory.resolve(ArchiveExtraction.REMAINDER_DIRECTORY))) {
       copies.add(
           new IntactBlockScanner(openSubdirectory(directory, ArchiveExtraction.REMAINDER_DIRECTORY))
               ::visitEntries);
     }
-    head = new SurvivingEntries(listCopies()).extendHead(genesis, snapshot, log.head(), storedEnd);
+    head = new SurvivingEntries(listCopies()).extendHead(genesis, snapshot, log.head(), ownEnd);
   }
 
   /** Returns null unless {@code directory} is a disk that has voted. */
@@ -231,6 +244,15 @@ public final class RecoverySource {
 
   List<SurvivingEntries.Copy> listCopies() {
     return copies;
+  }
+
+  /** A diverged execution may have written these, so the source does not vouch for them. */
+  List<SurvivingEntries.Copy> listQuarantinedCopies() {
+    return quarantinedCopies;
+  }
+
+  List<ArchivedEntries.Reference> listArchives() {
+    return archives;
   }
 
   /** Visits the entries of {@code range} that the log has before the newest snapshot. */

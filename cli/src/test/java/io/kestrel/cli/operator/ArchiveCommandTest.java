@@ -188,6 +188,9 @@ class ArchiveCommandTest {
     }
     assertThat(EmbeddedNetwork.runCommand("recover", "inspect", genesis, first, last))
         .isEqualTo(report);
+    // The archive has the first of them, although the disk has not dropped it.
+    assertThat(EmbeddedNetwork.runCommand("recover", "inspect", genesis, first))
+        .contains("further entries pass the audit");
     for (Map.Entry<Path, Path> moved : movedFiles.entrySet()) {
       Files.move(moved.getValue(), moved.getKey());
     }

@@ -179,6 +179,19 @@ class DamagedSourceRecoveryTest {
     assertThat(result.output()).as("%s", result).contains(expectedLine);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {".partial.damaged", ".detached"})
+  void keepsEveryEntryOfAQuarantinedLastFile(String suffix, @TempDir Path copy) throws IOException {
+    PathUtils.copyDirectory(disk, copy);
+    PathUtils.deleteDirectory(copy.resolve("log"));
+    Path file = listFiles(copy, name -> name.endsWith(".partial")).getFirst();
+    Files.move(file, Path.of(file.toString().replace(".partial", suffix)));
+
+    CommandResult result = inspectSources(backup, copy);
+
+    assertThat(result.output()).as("%s", result).contains(expectedLine);
+  }
+
   @Test
   void namesALogThatHasLostItsLastRecords(@TempDir Path copy) throws IOException {
     PathUtils.copyDirectory(disk, copy);
