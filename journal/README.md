@@ -355,6 +355,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A payee west of the payer could not match a settled payment](bugs/match-rejected-west-of-payer.md)
 - [`recover` ignored a quarantined segment](bugs/recover-ignores-quarantined-segment.md)
 - [`recover` reported a gap in entries that a reachable archive held](bugs/recover-skips-reachable-archive.md)
+- [`archive disable` made the archived history unreadable](bugs/disable-blocks-archived-reads.md)
 
 ## Bugs found after release 0.3.0
 

@@ -59,7 +59,7 @@ final class WholeEntriesDirectory implements Directory {
   public List<String> listFiles(String suffix) {
     List<String> names = local.listFiles("");
     // A replica drops its first file first, and keeps those that it cannot read from the archive.
-    long floor = SegmentLayout.DEFAULT.getSegmentStart(reloadHistory().getRetentionFloor());
+    long floor = SegmentLayout.DEFAULT.getSegmentStart(reloadHistory().droppedSize());
     long firstDropped =
         SegmentLayout.DEFAULT.getSegmentStart(SegmentScanner.findMissingFile(local, floor));
     String startName = FileNames.formatName(firstDropped, "");
@@ -82,8 +82,8 @@ final class WholeEntriesDirectory implements Directory {
       return file;
     }
     long start = Long.parseLong(sealed.group(1));
-    RegionHistory current = start < history.getRetentionFloor() ? history : reloadHistory();
-    if (start >= current.getRetentionFloor() || !name.equals(formatName(start >>> SEGMENT_LEVEL))) {
+    RegionHistory current = start < history.droppedSize() ? history : reloadHistory();
+    if (start >= current.droppedSize() || !name.equals(formatName(start >>> SEGMENT_LEVEL))) {
       return null;
     }
     return openArchivedSegment(start);

@@ -107,7 +107,20 @@ public interface EntryStore extends EntrySink, MerkleNodeSource {
 
   long getRetentionFloor();
 
-  /** Lets an {@link EntryTask} read below the retention floor. Called before any read. */
+  /**
+   * Declares that the region may have dropped the entries below {@code size}. That exceeds the
+   * retention floor while it fetches them back. Thread-safe.
+   */
+  default void setDroppedSize(long size) {}
+
+  /**
+   * Returns the size below which only an archive may have an entry: at least the retention floor.
+   */
+  default long getDroppedSize() {
+    return getRetentionFloor();
+  }
+
+  /** Lets an {@link EntryTask} read below {@link #getDroppedSize}. Called before any read. */
   default void setPageLoader(EntryTask.Loader loader) {}
 
   /**

@@ -22,7 +22,8 @@ import java.util.regex.Pattern;
 public final class IntactBlockScanner {
   private static final int CHUNK_BYTES = 1 << 20;
   private static final Pattern QUARANTINED_NAME =
-      Pattern.compile("(0\\d{18})(?:-(0\\d{18})\\.segment\\.damaged|\\.partial\\.damaged|\\.detached)");
+      Pattern.compile(
+          "(0\\d{18})(?:-(0\\d{18})\\.segment\\.damaged|\\.partial\\.damaged|\\.detached)");
 
   private final Directory directory;
 

@@ -57,6 +57,7 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
 
   private int quarantineCountAtReset;
   private volatile EntryTask.@Nullable Loader pageLoader;
+  private volatile long droppedSize;
 
   /** Blocks are written in runs of this volume, which is too small to delay the log's syncs. */
   private final int writeThresholdBytes;
@@ -313,7 +314,7 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
   }
 
   private EntryTask.@Nullable Loader findPageLoader(long position) {
-    return position < getRetentionFloor() ? pageLoader : null;
+    return position < getDroppedSize() ? pageLoader : null;
   }
 
   @Override
@@ -321,6 +322,16 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     InvariantViolation.check(
         position == layout.getSegmentStart(position), "the retention floor is inside a segment");
     files.setRetentionFloor(position);
+  }
+
+  @Override
+  public void setDroppedSize(long size) {
+    droppedSize = size;
+  }
+
+  @Override
+  public long getDroppedSize() {
+    return Math.max(droppedSize, getRetentionFloor());
   }
 
   @Override

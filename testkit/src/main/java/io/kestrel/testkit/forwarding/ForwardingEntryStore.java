@@ -144,6 +144,16 @@ public abstract class ForwardingEntryStore implements EntryStore {
   }
 
   @Override
+  public void setDroppedSize(long size) {
+    delegate.setDroppedSize(size);
+  }
+
+  @Override
+  public long getDroppedSize() {
+    return delegate.getDroppedSize();
+  }
+
+  @Override
   public void setPageLoader(EntryTask.Loader loader) {
     delegate.setPageLoader(loader);
   }

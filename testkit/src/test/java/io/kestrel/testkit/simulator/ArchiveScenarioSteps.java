@@ -46,6 +46,12 @@ abstract class ArchiveScenarioSteps extends MembershipScenario {
     return simulation.getArchives().getStore(location);
   }
 
+  void disableArchive(int clusterId) {
+    var _ = simulation.getArchives().setArchive(clusterId, null, 0);
+    runUntil("no retention floor", () -> getArchiveStatus(clusterId).retentionFloor() == 0);
+    simulation.runFor(Duration.ofSeconds(2));
+  }
+
   /** Returns once the region's voters have dropped the first final ID run and its entries. */
   void dropFirstRun(int clusterId) {
     growLedger(2 * FINAL_RUN_ENTRY_COUNT);

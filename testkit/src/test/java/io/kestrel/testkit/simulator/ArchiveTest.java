@@ -173,6 +173,38 @@ class ArchiveTest extends ArchiveScenarioSteps {
     assertThat(read).isCompleted();
   }
 
+  @Test
+  void idleClientReadsAfterAnUnreachableArchiveIsDisabled() {
+    startSmallNetwork(4);
+    var state = new MemoryStateStore();
+    awaitResult(readLedgerHead("early", state, false));
+    archiveLedgerAndStopStore();
+    disableArchive(FRANKFURT);
+
+    var read = readLedgerHead("idle", state, false);
+    runUntil("the end of the read", read::isDone);
+
+    assertThat(read).isCompleted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void droppedEntriesStayReadableDuringTheBackfillOfADisabledArchive(boolean isSetAgain) {
+    TransferReceipt old = startSmallNetwork(4);
+    setNewArchive(FRANKFURT);
+    dropFirstRun(FRANKFURT);
+    interceptor.blockBackfill();
+    disableArchive(FRANKFURT);
+    if (isSetAgain) {
+      setNewArchive(FRANKFURT).setFull(true);
+      simulation.runFor(TIME_TO_VOTE);
+    }
+
+    assertRetryKeepsPosition(old);
+    assertServesAllEntries(getLeader(FRANKFURT));
+    assertThat(getSyncStatus(getLeader(FRANKFURT)).missingEntryCount()).isPositive();
+  }
+
   /** Replicas of 0.4.0 do not say that the proof is unavailable, so only the option helps. */
   @Test
   void idleClientOfEarlierReplicasReadsDuringAnOutageOnlyIfItSkipsOneConsistencyProof() {

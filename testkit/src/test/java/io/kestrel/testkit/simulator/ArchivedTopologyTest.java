@@ -16,15 +16,7 @@ import org.junit.jupiter.api.Test;
 class ArchivedTopologyTest extends ArchiveScenarioSteps {
   @Test
   void newClientPaysAfterRestartsAndLostDisksDuringAnOutageOfTheArchive() {
-    startSmallNetwork(4, 4);
-    var retirement = simulation.getOperator().retireRegion(SINGAPORE, FRANKFURT);
-    assertThat(awaitResult(retirement)).isEqualTo(ResultCode.OK);
-    simulation.runFor(Duration.ofSeconds(5));
-    simulation.getReplicas(SINGAPORE).forEach(SimulatedReplica::kill);
-    SimulatedObjectStore store = setNewArchive(FRANKFURT);
-    growLedger(2_000);
-    waitUntilDropped(FRANKFURT, 1_700);
-    store.setDown(true);
+    archiveRetirementAndStopStore();
 
     // After a simultaneous restart, only the disks have the entry.
     simulation.getVoters(FRANKFURT).forEach(this::restartReplica);
@@ -40,15 +32,45 @@ class ArchivedTopologyTest extends ArchiveScenarioSteps {
     assertNewClientPays("after-lost-disks");
   }
 
+  @Test
+  void newClientPaysAfterAnUnreachableArchiveIsDisabled() {
+    archiveRetirementAndStopStore();
+
+    disableArchive(FRANKFURT);
+
+    assertNewClientPays("after-disable");
+    simulation.getVoters(FRANKFURT).forEach(this::restartReplica);
+    simulation.getVoters(FRANKFURT).forEach(this::waitUntilVoting);
+    assertNewClientPays("after-restarts");
+  }
+
+  private void archiveRetirementAndStopStore() {
+    startSmallNetwork(4, 4);
+    var retirement = simulation.getOperator().retireRegion(SINGAPORE, FRANKFURT);
+    assertThat(awaitResult(retirement)).isEqualTo(ResultCode.OK);
+    simulation.runFor(Duration.ofSeconds(5));
+    simulation.getReplicas(SINGAPORE).forEach(SimulatedReplica::kill);
+    SimulatedObjectStore store = setNewArchive(FRANKFURT);
+    growLedger(2_000);
+    waitUntilDropped(FRANKFURT, 1_700);
+    store.setDown(true);
+  }
+
   private void assertNewClientPays(String name) {
-    Transfer transfer = simulation.getBanks().createTransfer(BANK_ID);
+    assertNewClientPays(name, FRANKFURT);
+    assertNewClientPays(name + "-moved", SINGAPORE);
+  }
+
+  private void assertNewClientPays(String name, int firstHomeId) {
+    int bankId = SimulatedBanks.getFirstBankId(firstHomeId);
+    Transfer transfer = simulation.getBanks().createTransfer(bankId);
     simulation.getBanks().recordSigned(transfer);
     Signer signer =
-        Signer.create(FastSignatureScheme.INSTANCE, simulation.getKeys().getBankKey(BANK_ID));
+        Signer.create(FastSignatureScheme.INSTANCE, simulation.getKeys().getBankKey(bankId));
     BankClient client =
         simulation
-            .openCustomConnection(name, FRANKFURT, builder -> builder)
-            .openBank(BANK_ID, 0, signer);
+            .openCustomConnection(name, firstHomeId, builder -> builder)
+            .openBank(bankId, 0, signer);
 
     assertThat(awaitResult(client.submit(transfer))).isInstanceOf(Outcome.Saved.class);
   }

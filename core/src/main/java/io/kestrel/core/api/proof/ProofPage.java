@@ -141,7 +141,7 @@ public final class ProofPage {
     } catch (MissingNodeException _) {
       throw new CallException(
           Failures.createMissingConsistencyProof(
-              oldSize, /* isArchived= */ oldSize < store.getRetentionFloor()));
+              oldSize, /* isArchived= */ oldSize < store.getDroppedSize()));
     }
   }
 

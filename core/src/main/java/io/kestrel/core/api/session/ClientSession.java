@@ -86,7 +86,7 @@ public final class ClientSession {
 
   /** Queues the receipt of a retry, and returns false if its queue is full. */
   public boolean addEarlierReceipt(long callId, long position, long archiveDeadlineNanos) {
-    return position < store.getRetentionFloor()
+    return position < store.getDroppedSize()
         ? archivedReceipts.add(callId, position, archiveDeadlineNanos)
         : earlierReceipts.add(callId, position);
   }

@@ -94,6 +94,7 @@ public final class ArchiveSync {
 
   /** Called before the backfill reads the missing ranges. */
   public void onRestored() {
+    context.storage().entries().setDroppedSize(computeRefillSize());
     pruner.onRestored();
     roots.onRestored();
     departures.onRestored();
@@ -110,6 +111,8 @@ public final class ArchiveSync {
     if (!context.getHistory().holdsDroppedPrefix()) {
       refillLedgerSize = context.signer().ledger().getSize();
     }
+    long refillSize = computeRefillSize();
+    context.storage().entries().setDroppedSize(refillSize);
     // A pending region's copy counts for nothing yet, and it fills its archive once it is active.
     boolean mayDrop = context.hasStatus(ClusterStatus.PENDING) || isArchiveIntact();
     if (pruner.updateFloor(local.getSnapshotSize(), mayDrop)) {
@@ -120,7 +123,11 @@ public final class ArchiveSync {
     }
     pruner.pinNextRoots();
     roots.startNextStep(pruner.getPinnedSize());
-    topologyEntries.startNextStep(roots.getVerifiedSize());
+    // Without a floor, the roots that this replica has kept are not verified again.
+    topologyEntries.startNextStep(
+        context.storage().entries().getRetentionFloor() == 0
+            ? refillSize
+            : roots.getVerifiedSize());
     if (monitor.getProblem().isEmpty()) {
       pruner.deleteNextObject(
           () -> Math.min(roots.getVerifiedSize(), topologyEntries.getDeletableSize()));
@@ -274,6 +281,14 @@ public final class ArchiveSync {
         Math.max(awaitsRefillSnapshot() ? 1 : 0, history.droppedSize() - history.heldSize()),
         findings.listDamagedRanges().size(),
         departures.countUnverifiedEntries());
+  }
+
+  /** Returns the dropped prefix while the region copies it to its disks or a new store, or 0. */
+  private long computeRefillSize() {
+    RegionHistory history = context.getHistory();
+    return history.holdsDroppedPrefix()
+        ? 0
+        : context.getSegmentRange(history.droppedSize()).start();
   }
 
   /** A restart and the offline commands take the archives from the newest snapshot. */
