@@ -356,6 +356,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [`recover` ignored a quarantined segment](bugs/recover-ignores-quarantined-segment.md)
 - [`recover` reported a gap in entries that a reachable archive held](bugs/recover-skips-reachable-archive.md)
 - [`archive disable` made the archived history unreadable](bugs/disable-blocks-archived-reads.md)
+- [`recover` could not keep the entries before a gap](bugs/recover-cannot-keep-prefix-before-gap.md)
 
 ## Bugs found after release 0.3.0
 

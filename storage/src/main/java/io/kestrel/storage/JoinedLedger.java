@@ -8,8 +8,10 @@ import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.storage.RecoverySource.StoredLock;
+import io.kestrel.storage.SurvivingEntries.MissingEntryException;
 import io.kestrel.storage.entries.SegmentScanner.EntryVisitor;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +19,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The longest ledger that the files of all sources yield together. The caller audits it.
@@ -42,11 +45,7 @@ public record JoinedLedger(
       Set<TreeHead> certifiedHeads) {
     RecoverySource base =
         Collections.max(sources, Comparator.comparingLong(source -> source.getHead().size()));
-    RecoverySource newest =
-        Collections.max(
-            sources,
-            Comparator.comparingLong((RecoverySource source) -> source.getSnapshotHead().size())
-                .thenComparingLong(RecoverySource::getSnapshotSequence));
+    RecoverySource newest = selectNewestSource(sources);
     TreeHead head = base.getHead();
     Set<String> names = new LinkedHashSet<>(List.of(base.getName()));
     List<SurvivingEntries.Copy> copies = new ArrayList<>(base.listCopies());
@@ -106,6 +105,13 @@ public record JoinedLedger(
         sources);
   }
 
+  private static RecoverySource selectNewestSource(List<RecoverySource> sources) {
+    return Collections.max(
+        sources,
+        Comparator.comparingLong((RecoverySource source) -> source.getSnapshotHead().size())
+            .thenComparingLong(RecoverySource::getSnapshotSequence));
+  }
+
   private static List<String> listUnexecutedCutSources(List<ExecutedLog> logs) {
     CutId executedCut =
         logs.stream().map(ExecutedLog::executedCut).reduce(CutId.GENESIS, CutId::selectLater);
@@ -131,6 +137,33 @@ public record JoinedLedger(
         new SurvivingEntries(copies),
         endsAtIntactLog,
         List.of(),
+        unexecutedCutSources,
+        sources);
+  }
+
+  /** Returns the sources' newest snapshot, unverified, or null. */
+  public @Nullable Snapshot readNewestSnapshot() {
+    return selectNewestSource(sources).readSnapshot();
+  }
+
+  /** Returns the failure for the first entry below the head that no source has, or null. */
+  public @Nullable MissingEntryException findFirstGap() {
+    try {
+      entries.scanRange(new PositionRange(0, head.size()), (_, _) -> {});
+      return null;
+    } catch (MissingEntryException exception) {
+      return exception;
+    }
+  }
+
+  /** Returns the whole requests of this ledger that precede {@code position}. */
+  public JoinedLedger truncateBefore(Genesis genesis, long position) {
+    return new JoinedLedger(
+        name,
+        entries.extendHead(genesis, null, new MerkleFrontier().getTreeHead(), position),
+        entries,
+        /* endsAtIntactLog= */ false,
+        uncommitted,
         unexecutedCutSources,
         sources);
   }

@@ -31,8 +31,24 @@ public record SurvivingEntries(List<Copy> copies) implements RangeScanner {
   public static final class MissingEntryException extends VerificationException {
     private static final long serialVersionUID = 1;
 
-    private MissingEntryException(String message) {
-      super(message);
+    private final long position;
+    private final boolean hasArchiveFailed;
+
+    private MissingEntryException(long position, String archiveProblem) {
+      super(
+          "no source has an intact entry at position=%d; add a disk or a backup that has it%s"
+              .formatted(position, archiveProblem));
+      this.position = position;
+      hasArchiveFailed = !archiveProblem.isEmpty();
+    }
+
+    public long getPosition() {
+      return position;
+    }
+
+    /** Returns whether an archive is recorded to have the entry, and may serve it later. */
+    public boolean hasArchiveFailed() {
+      return hasArchiveFailed;
     }
   }
 
@@ -143,9 +159,7 @@ public record SurvivingEntries(List<Copy> copies) implements RangeScanner {
     long position = segment.start();
     for (byte[] entry : entries) {
       if (entry == null) {
-        throw new MissingEntryException(
-            "no source has an intact entry at position=%d; add a disk or a backup that has it%s"
-                .formatted(position, archiveProblem));
+        throw new MissingEntryException(position, archiveProblem);
       }
       visitor.visitEntry(position++, entry);
     }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     on
  * @param longest the ledger after those entries
  * @param proved the longest prefix for which f + 1 voters of one region vouch, or null
+ * @param afterGap the newest, unverified snapshot if {@code longest} ends at a gap, or null
  * @param lossEvidence what shows, or may hide, entries after those of {@code longest}
  */
 record Inspection(
@@ -27,6 +28,7 @@ record Inspection(
     SegmentScanner.RangeScanner entries,
     Snapshot longest,
     @Nullable Snapshot proved,
+    @Nullable Snapshot afterGap,
     long firstReplayedPosition,
     List<ReceiptRow> receipts,
     List<String> damagedLogs,

@@ -36,6 +36,7 @@ import io.kestrel.storage.JoinedLedger;
 import io.kestrel.storage.LoggedEntryPool;
 import io.kestrel.storage.RecoverySource;
 import io.kestrel.storage.SurvivingEntries;
+import io.kestrel.storage.SurvivingEntries.MissingEntryException;
 import io.kestrel.storage.UncommittedEntries;
 import io.kestrel.storage.entries.SegmentScanner.RangeScanner;
 import io.kestrel.storage.entries.SegmentTasks;
@@ -115,6 +116,10 @@ final class PrefixProver {
   private final NavigableMap<Long, Snapshot> snapshotsBySize = new TreeMap<>();
 
   private @Nullable JoinedLedger longest;
+
+  /** The gap before which {@link #longest} was truncated. */
+  private @Nullable MissingEntryException gap;
+
   private long certifiedSize;
   private long agreedSize;
 
@@ -128,8 +133,12 @@ final class PrefixProver {
     void readSource() throws IOException;
   }
 
-  /** Follows every {@link #addReceipt}. */
-  void readDirectories(boolean keepsUncommitted) throws IOException {
+  /**
+   * Follows every {@link #addReceipt}.
+   *
+   * @param endsAtGap whether to use only the entries before the first one that no source has
+   */
+  void readDirectories(boolean keepsUncommitted, boolean endsAtGap) throws IOException {
     List<RecoverySource.StoredLock> locks = new ArrayList<>();
     for (Path directory : directories) {
       runStep(
@@ -144,7 +153,10 @@ final class PrefixProver {
           () -> addSource(new RecoverySource(directory, genesis, locks, certifiedHeads, pool)));
     }
     longest = JoinedLedger.joinSources(genesis, sources, locks, certifiedHeads);
-    if (keepsUncommitted) {
+    gap = endsAtGap ? longest.findFirstGap() : null;
+    if (gap != null) {
+      longest = truncateAtGap(longest, gap);
+    } else if (keepsUncommitted) {
       longest = longest.withUncommittedEntries();
     }
     addClaim(new Claim(longest.name(), longest.head(), false));
@@ -152,6 +164,21 @@ final class PrefixProver {
     if (recovery != null) {
       addClaim(new Claim("the recovery in the genesis", recovery.prefix(), true));
     }
+  }
+
+  private JoinedLedger truncateAtGap(JoinedLedger whole, MissingEntryException firstGap) {
+    if (firstGap.hasArchiveFailed()) {
+      throw createSourceFailure(whole.name(), firstGap);
+    }
+    JoinedLedger prefix = whole.truncateBefore(genesis, firstGap.getPosition());
+    for (Claim claim : claims) {
+      // False entries have ended the replay before the gap, and must not void a whole source's.
+      long size = claim.head().size();
+      if (size > prefix.head().size() && size <= firstGap.getPosition()) {
+        throw createForkFailure(claim.name(), size);
+      }
+    }
+    return prefix;
   }
 
   private static void runStep(String name, SourceStep step) throws IOException {
@@ -237,6 +264,9 @@ final class PrefixProver {
   /** Describes everything that shows, or may hide, entries from position {@code size} on. */
   private List<String> listLossEvidence(long size) {
     List<String> evidence = new ArrayList<>();
+    if (gap != null) {
+      evidence.add("all entries after a gap are void: " + gap.getMessage());
+    }
     String format = "%s shows entries up to size=%d";
     for (RecoverySource source : sources) {
       long end =
@@ -305,6 +335,7 @@ final class PrefixProver {
     List<Finding> keyFindings = List.of();
     try {
       if (agreed != null
+          && agreed.frontier().getSize() <= size
           && size - agreed.frontier().getSize()
               < Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SUFFIX_ENTRY) {
         addCheckpoints(audit.getCheckpoints(), size);
@@ -351,7 +382,7 @@ final class PrefixProver {
         disks.stream().map(disk -> identifyDisk(disk, clusters)).toList();
     long provedSize =
         clusters.stream()
-            .mapToLong(cluster -> computeVouchedSize(cluster, rows))
+            .mapToLong(cluster -> computeVouchedSize(cluster, rows, size))
             .reduce(certifiedSize, Math::max);
     Snapshot proved = snapshotsBySize.get(provedSize);
     List<String> lossEvidence = listLossEvidence(size);
@@ -375,6 +406,7 @@ final class PrefixProver {
         entries,
         last,
         proved,
+        gap == null ? null : source.readNewestSnapshot(),
         agreedSize,
         receipts,
         sources.stream()
@@ -583,10 +615,14 @@ final class PrefixProver {
     return new Inspection.SourceRow(disk.name(), null, null, disk.snapshotSize(), disk.size());
   }
 
-  /** Returns the largest size that f + 1 distinct voters of {@code cluster} reach, or 0. */
-  private static long computeVouchedSize(ClusterState cluster, List<Inspection.SourceRow> rows) {
+  /**
+   * Returns the largest size that f + 1 distinct voters of {@code cluster} reach, or 0. A disk that
+   * ends beyond {@code auditedSize} does not count, since its root was not compared.
+   */
+  private static long computeVouchedSize(
+      ClusterState cluster, List<Inspection.SourceRow> rows, long auditedSize) {
     return rows.stream()
-        .filter(row -> cluster.getName().equals(row.region()))
+        .filter(row -> cluster.getName().equals(row.region()) && row.size() <= auditedSize)
         .collect(
             Collectors.toMap(
                 row -> requireNonNull(row.voter()), Inspection.SourceRow::size, Math::max))
@@ -611,9 +647,18 @@ final class PrefixProver {
   }
 
   private static CommandFailure createSourceFailure(String name, Throwable cause) {
-    if (cause instanceof SurvivingEntries.MissingEntryException) {
+    if (cause instanceof MissingEntryException missing) {
       return new CommandFailure(
-          "the ledger of %s has a gap: %s".formatted(name, cause.getMessage()), cause);
+          "the ledger of %s has a gap: %s%s"
+              .formatted(
+                  name,
+                  cause.getMessage(),
+                  missing.hasArchiveFailed()
+                      ? ""
+                      : "\n"
+                            + "If there is none, 'kestrel recover prepare --accept-loss' keeps the"
+                            + " entries before the first gap."),
+          cause);
     }
     return new CommandFailure(
         "%s is damaged, incomplete or forged: %s\nLeave it out, or use another copy of it."

@@ -117,7 +117,7 @@ final class PrepareCommand implements Callable<Integer> {
     }
     sources.requireStoppedReplicas();
     reserveOutputDirectory();
-    Inspection inspection = sources.inspectSources(previous, output);
+    Inspection inspection = sources.inspectSources(previous, acceptsLoss, output);
     Snapshot kept = selectPrefix(inspection);
     LedgerSnapshot state = kept.ledgerState();
     Recovery recovery =
@@ -133,6 +133,9 @@ final class PrepareCommand implements Callable<Integer> {
     OldNetworkContacts contacts = new OldNetworkContacts(previous);
     contacts.addState(inspection.longest().ledgerState());
     contacts.addState(state);
+    if (inspection.afterGap() != null) {
+      contacts.addState(inspection.afterGap().ledgerState());
+    }
     contacts.addProfile(profile);
     List<String> silentRegions = OldNetworkCheck.requireNoCommits(contacts, signer);
 

@@ -69,7 +69,8 @@ public final class RecoverCommand {
   void inspectSources(
       @Mixin SourceOptions sources, @Mixin GenesisOption genesisOption, @Mixin OutputOptions output)
       throws IOException {
-    Inspection inspection = sources.inspectSources(genesisOption.readGenesis(), output);
+    Inspection inspection =
+        sources.inspectSources(genesisOption.readGenesis(), /* acceptsGap= */ false, output);
     Inspection.Report report = inspection.createReport(inspection.longest());
     output.print(report, report.formatText());
   }

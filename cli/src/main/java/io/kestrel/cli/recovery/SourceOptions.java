@@ -6,6 +6,7 @@ import io.kestrel.command.OutputOptions;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.storage.AgreedSnapshot;
 import io.kestrel.storage.FileStorage;
+import io.kestrel.storage.SurvivingEntries.MissingEntryException;
 import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -67,12 +68,27 @@ final class SourceOptions {
     }
   }
 
-  Inspection inspectSources(Genesis genesis, OutputOptions output) throws IOException {
+  /** With {@code acceptsGap}, a ledger with a gap ends there. */
+  Inspection inspectSources(Genesis genesis, boolean acceptsGap, OutputOptions output)
+      throws IOException {
+    try {
+      return provePrefix(genesis, /* endsAtGap= */ false, output);
+    } catch (CommandFailure failure) {
+      // The search for the first gap reads the whole history, so it follows only a failure.
+      if (acceptsGap && failure.getCause() instanceof MissingEntryException) {
+        return provePrefix(genesis, /* endsAtGap= */ true, output);
+      }
+      throw failure;
+    }
+  }
+
+  private Inspection provePrefix(Genesis genesis, boolean endsAtGap, OutputOptions output)
+      throws IOException {
     PrefixProver prover = new PrefixProver(genesis, directories);
     for (Path file : receiptFiles) {
       prover.addReceipt(file);
     }
-    prover.readDirectories(keepsUncommitted);
+    prover.readDirectories(keepsUncommitted, endsAtGap);
     return prover.provePrefix(
         isFullAudit ? null : AgreedSnapshot.findNewest(genesis, directories),
         isFullAudit,

@@ -192,6 +192,36 @@ class DamagedSourceRecoveryTest {
     assertThat(result.output()).as("%s", result).contains(expectedLine);
   }
 
+  /** A region that has installed a snapshot has such disks until its backfill ends. */
+  @Test
+  void keepsTheEntriesBeforeAGapOnlyByAnExplicitDecision(@TempDir Path directory)
+      throws IOException {
+    Path first = directory.resolve("lagos-1");
+    Path second = directory.resolve("lagos-2");
+    for (Path copy : List.of(first, second)) {
+      PathUtils.copyDirectory(network.getFile(copy.getFileName() + "/data"), copy);
+      PathUtils.deleteDirectory(copy.resolve("log"));
+      Path file = listFiles(copy, name -> name.endsWith(".partial")).getFirst();
+      Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) * 2 / 3));
+    }
+    long backupSize = Backup.open(backup).getSnapshot().frontier().getSize();
+
+    try (EmbeddedNetwork next =
+        RecoverCommandTest.createSuccessor(network, directory.resolve("next"))) {
+      CommandResult refused =
+          RecoverCommandTest.prepareRecovery(network, next, backup, first, second);
+      CommandResult accepted =
+          RecoverCommandTest.prepareRecovery(network, next, backup, first, second, "--accept-loss");
+
+      assertThat(refused.errorOutput()).contains("has a gap", "--accept-loss");
+      assertThat(accepted.output())
+          .as("%s", accepted)
+          .contains("Proved: the first %d entries".formatted(backupSize), "after a gap are void");
+      assertThat(Backup.open(next.getFile("recovery/ledger")).getSnapshot().frontier().getSize())
+          .isStrictlyBetween(backupSize, 2L * SNAPSHOT_ENTRY_COUNT);
+    }
+  }
+
   @Test
   void namesALogThatHasLostItsLastRecords(@TempDir Path copy) throws IOException {
     PathUtils.copyDirectory(disk, copy);
