@@ -357,6 +357,9 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [`recover` reported a gap in entries that a reachable archive held](bugs/recover-skips-reachable-archive.md)
 - [`archive disable` made the archived history unreadable](bugs/disable-blocks-archived-reads.md)
 - [`recover` could not keep the entries before a gap](bugs/recover-cannot-keep-prefix-before-gap.md)
+- [A match accepted another intermediary, or another account to credit](bugs/match-accepts-other-onward-route.md)
+- [A numbered payment blocked the payee's match of an equal `TxId`](bugs/numbered-payment-blocks-payee.md)
+- [A resent return paid another bank if its first payer keys on UETRs alone](bugs/uetr-only-return-resend-pays-other-bank.md)
 
 ## Bugs found after release 0.3.0
 

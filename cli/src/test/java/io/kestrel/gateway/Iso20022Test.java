@@ -735,7 +735,8 @@ class Iso20022Test {
     long reference = Long.parseLong(listValues(report, "ClrSysRef").getFirst()) + 20;
     String order =
         createMessage("pacs004", uetr)
-            .replace("</OrgnlUETR>", "</OrgnlUETR><OrgnlClrSysRef>" + reference + "</OrgnlClrSysRef>");
+            .replace(
+                "</OrgnlUETR>", "</OrgnlUETR><OrgnlClrSysRef>" + reference + "</OrgnlClrSysRef>");
     assertFile(2, order, 0, "ACSC");
     Path file =
         Files.writeString(
@@ -771,6 +772,77 @@ class Iso20022Test {
 
       assertPost(western, "/match", message, 200, "ACSC");
     }
+  }
+
+  /** The first entry lacks the TxId, as that of a bank that keys on UETRs alone does. */
+  @Test
+  void returnOfAnUnrecordedTxIdPaysNoOtherBankAfterTheBicMoves() throws IOException {
+    network.executeCommand(List.of(createEntry(4, "UOUODEF0", 400L)));
+    UUID uetr = UUID.randomUUID();
+    assertFile(4, createMessage("pacs008", uetr).replace("AAAA", "UOUO"), 0, "ACSC");
+    String order =
+        createMessage("pacs004", uetr)
+            .replace("AAAA", "UOUO")
+            .replace("<OrgnlUETR>", "<OrgnlTxId>UNRECORDED</OrgnlTxId><OrgnlUETR>");
+    assertFile(2, order, 0, "ACSC");
+    network.executeCommand(
+        List.of(
+            createEntry(4, "UOUODEF1", 400L),
+            createEntry(1, "AAAADEF0 USABA:011104238 UOUODEF0", 100L, 101L)));
+    UUID laterUetr = UUID.randomUUID();
+    String payment = addTransactionId(createMessage("pacs008", laterUetr), "UNRECORDED");
+    assertFile(1, payment.replace("AAAA", "UOUO"), 0, "ACSC");
+
+    assertFile(2, order.replaceAll("<OrgnlUETR>.*", ""), 1, "PDNG RC01");
+
+    assertFile(2, order.replace(uetr.toString(), laterUetr.toString()), 0, "ACSC");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DDDDUSN0,EEEEKYK0", "DE89370400440532013000,DE02120300000000202051"})
+  void otherOnwardRouteIsAConflict(String paidValue, String otherValue) throws IOException {
+    String message =
+        createMessage("pacs008", UUID.randomUUID())
+            .replace("FFFFAUS0", "ZZZZBRS0")
+            .replace(
+                "<Dbtr>",
+                "<InstdAgt><FinInstnId><BICFI>FFFFAUS0</BICFI></FinInstnId></InstdAgt>"
+                    + "<IntrmyAgt1><FinInstnId><BICFI>DDDDUSN0</BICFI></FinInstnId></IntrmyAgt1><Dbtr>")
+            .replace(
+                "<Cdtr>",
+                "<CdtrAgtAcct><Id><IBAN>DE89370400440532013000</IBAN></Id></CdtrAgtAcct><Cdtr>");
+    assertFile(1, message, 0, "ACSC");
+    String edited = message.replace(paidValue, otherValue);
+
+    assertFile(2, edited, 1, "RJCT AM05", "--match");
+    assertFile(1, edited, 1, "RJCT AM05");
+
+    assertFile(2, message, 0, "ACSC", "--match");
+    assertFile(
+        1,
+        message.replace("IntrmyAgt1", "IntrmyAgt2").replace("InstdAgt", "IntrmyAgt1"),
+        0,
+        "ACSC");
+  }
+
+  /** The UETR's entry lacks the TxId, as that of a bank that keys on UETRs alone does. */
+  @Test
+  void earlierNumberedPaymentBlocksNoMatchOfAnEqualTxId() throws IOException {
+    CommandResult numbered =
+        network.runAsBank(
+            1,
+            "transfer",
+            "submit",
+            "--id=1001",
+            "--from=100",
+            "--to=200",
+            "--amount=1",
+            "--currency=EUR");
+    assertThat(numbered.exitCode()).isZero();
+    String message = createMessage("pacs008", UUID.randomUUID());
+    assertFile(1, message, 0, "ACSC");
+
+    assertFile(2, addTransactionId(message, "1001"), 0, "ACSC", "--match");
   }
 
   @Test

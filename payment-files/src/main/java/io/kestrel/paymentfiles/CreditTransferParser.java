@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +67,8 @@ final class CreditTransferParser {
         PaymentKeys.createForTransaction(
             identifiers.findUetr(), transactionId.isEmpty() ? null : transactionId);
     MessageElement amount = requireNonNull(transaction.findElement("IntrBkSttlmAmt"));
-    Route route = new RouteParser(header, transaction, amount.getCurrency()).parseTransferRoute();
+    RouteParser routeParser = new RouteParser(header, transaction, amount.getCurrency());
+    Route route = routeParser.parseTransferRoute();
     Transfer transfer =
         new Transfer(
             keys.id(),
@@ -80,7 +82,9 @@ final class CreditTransferParser {
         RowDetails.createForPacs008(
                 listDetails(transaction, date, MessageElement::getCanonicalText),
                 listDetails(transaction, date, MessageElement::getText))
-            .withExactValues(listExactValues(transaction, date, endToEndId));
+            .withExactValues(
+                listExactValues(
+                    transaction, date, endToEndId, routeParser.listOnwardElements(route.payee())));
     long earliestMillis =
         date == null ? 0 : date.atStartOfDay().toInstant(EARLIEST_TIME_ZONE).toEpochMilli();
     return new Instruction(
@@ -94,7 +98,10 @@ final class CreditTransferParser {
   }
 
   private static List<Detail> listExactValues(
-      MessageElement transaction, @Nullable LocalDate date, String endToEndId) {
+      MessageElement transaction,
+      @Nullable LocalDate date,
+      String endToEndId,
+      List<MessageElement> onwardElements) {
     List<Detail> values = new ArrayList<>();
     values.add(new Detail("EndToEndId", endToEndId));
     values.add(new Detail("IntrBkSttlmDt", Objects.toString(date, "")));
@@ -103,6 +110,11 @@ final class CreditTransferParser {
         addExactValues(subtree, subtree.getName(), values);
       }
     }
+    // An intermediary's number depends on whether the payee is one.
+    onwardElements.forEach(
+        element ->
+            addExactValues(
+                element, StringUtils.replaceChars(element.getName(), "123", ""), values));
     return values;
   }
 

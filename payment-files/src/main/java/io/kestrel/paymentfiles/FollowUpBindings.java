@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.client.BankClient;
+import io.kestrel.client.Directory;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.TransferReceipt;
@@ -20,6 +21,7 @@ import io.kestrel.protocol.transfer.Transfer;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -36,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 record FollowUpBindings(BankClient bank, LedgerClient ledger) {
   private static final String REFERENCE_PREFIX = "payer_bank=";
   private static final Pattern REFERENCE = Pattern.compile(REFERENCE_PREFIX + "([0-9]{1,10})");
+
+  private static final int ANY_BANK_ID = -1;
 
   /** {@code name} tells the follow-ups of one original apart. */
   static UUID deriveKey(FollowUp followUp, String name) {
@@ -60,6 +64,14 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
         StringUtils.substringBefore(followUp.route().payer().formatAgentIds(), ','),
         transactionKey,
         payerBankId);
+  }
+
+  /**
+   * Returns the key that marks a follow-up whose original may not be found by {@code
+   * transactionKey}.
+   */
+  private static UUID deriveMarkerKey(FollowUp followUp, UUID transactionKey) {
+    return deriveAgentKey(followUp, transactionKey, ANY_BANK_ID);
   }
 
   /** A branch counts as its head office, since the directory need not list it. */
@@ -108,24 +120,43 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
         requireNonNullElse(
             followUp.ids().findTransactionKey(),
             requireNonNullElse(payment.alternateId(), payment.id()));
-    Transfer binding =
-        new Transfer(
-                key,
-                0,
-                0,
-                0,
-                Transfer.NO_CURRENCY,
-                (REFERENCE_PREFIX + payerBankId).getBytes(US_ASCII))
-            .withAction(Action.CANCELLATION)
-            .withAlternateId(deriveAgentKey(followUp, transactionKey, payerBankId))
-            .withDerivedId(true);
+    Predicate<Directory> isRouteValid =
+        directory -> !isRouted || followUp.route().payer().mayBeBank(directory, payerBankId);
+    if (!transactionKey.equals(payment.id()) && !transactionKey.equals(payment.alternateId())) {
+      recordBinding(
+          createBinding(deriveMarkerKey(followUp, transactionKey), payerBankId), isRouteValid);
+    }
     Outcome outcome =
-        ledger
-            .submitRouted(
-                binding,
-                directory ->
-                    !isRouted || followUp.route().payer().mayBeBank(directory, payerBankId))
-            .join();
+        recordBinding(
+            createBinding(key, payerBankId)
+                .withAlternateId(deriveAgentKey(followUp, transactionKey, payerBankId)),
+            isRouteValid);
+    // The outcome has the first binding of the alternate ID, which may be another transaction's.
+    return outcome instanceof Outcome.Saved(TransferReceipt receipt)
+            && receipt.getTransfer().id().equals(key)
+        ? parseBankId(receipt)
+        : requireNonNull(findPayerBankId(key));
+  }
+
+  /**
+   * Returns the first bank whose payment a follow-up with this agent and {@code TxId} has named,
+   * although the payment's entry lacks that {@code TxId}, or null.
+   */
+  @Nullable Integer findPayerOfUnrecordedTxId(FollowUp followUp) {
+    return findPayerBankId(
+        deriveMarkerKey(followUp, requireNonNull(followUp.ids().findTransactionKey())));
+  }
+
+  private static Transfer createBinding(UUID key, int payerBankId) {
+    byte[] reference = (REFERENCE_PREFIX + payerBankId).getBytes(US_ASCII);
+    return new Transfer(key, 0, 0, 0, Transfer.NO_CURRENCY, reference)
+        .withAction(Action.CANCELLATION)
+        .withDerivedId(true);
+  }
+
+  /** Returns a final outcome, or throws {@link CommandFailure}. */
+  private Outcome recordBinding(Transfer binding, Predicate<Directory> isRouteValid) {
+    Outcome outcome = ledger.submitRouted(binding, isRouteValid).join();
     if (outcome instanceof Outcome.Unknown(String detail)) {
       // The last clause advises the caller of a cancellation.
       throw new CommandFailure(
@@ -135,11 +166,7 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
     if (!SubmissionWindow.isFinal(outcome)) {
       throw new CommandFailure(InstructionResult.describePending(outcome));
     }
-    // The outcome has the first binding of the alternate ID, which may be another transaction's.
-    return outcome instanceof Outcome.Saved(TransferReceipt receipt)
-            && receipt.getTransfer().id().equals(key)
-        ? parseBankId(receipt)
-        : requireNonNull(findPayerBankId(key));
+    return outcome;
   }
 
   private static int parseBankId(TransferReceipt binding) {

@@ -45,6 +45,7 @@ record OriginalResolver(
     }
     if (isNamedByTxIdAlone() && !isRecorded(key) && !isExecuted(payment)) {
       rejectOtherBanks(payment);
+      rejectPayerOfUnrecordedTxId(payment);
     }
     return bindPayment(payment, /* isRouted= */ true);
   }
@@ -133,6 +134,18 @@ record OriginalResolver(
                         : ", which is %d by the current directory"
                             .formatted(current.getPosition())));
       }
+    }
+  }
+
+  /** No search by the {@code TxId} finds the payment of a bank that keys on UETRs alone. */
+  private void rejectPayerOfUnrecordedTxId(TransferReceipt current) {
+    Integer bankId = bindings.findPayerOfUnrecordedTxId(followUp);
+    if (bankId != null && bankId != current.getEntry().getPayerBankId()) {
+      throw new RefusalException(
+          State.UNRESOLVED,
+          "RC01",
+          "an earlier transaction with this agent and OrgnlTxId was for a payment of bank %d; add the UETR or the position of the original, which is %d by the current directory"
+              .formatted(bankId, current.getPosition()));
     }
   }
 

@@ -29,6 +29,24 @@ public record RouteParser(MessageElement header, MessageElement transaction, Str
         transaction, transaction.findElement("DbtrAgt") == null ? "Dbtr" : "DbtrAgt", creditorName);
   }
 
+  /**
+   * Returns the intermediaries after {@code payee}, and the agents' accounts outside the ledger.
+   * Routing ignores them, but they tell the payee where to forward the money.
+   */
+  public List<MessageElement> listOnwardElements(Route.Side payee) {
+    List<AgentId> payeeIds = payee.hasAgent() ? payee.agents().getFirst().ids() : List.of();
+    Stream<MessageElement> agents =
+        INTERMEDIARY_NAMES.stream()
+            .filter(name -> !name.equals(payee.getAgentElement()))
+            .flatMap(name -> Stream.ofNullable(transaction.findElement(name)))
+            .filter(agent -> Collections.disjoint(parseAgent(agent).ids(), payeeIds));
+    Stream<MessageElement> accounts =
+        Stream.concat(INTERMEDIARY_NAMES.stream(), Stream.of("CdtrAgt"))
+            .flatMap(name -> Stream.ofNullable(transaction.findElement(name + "Acct")))
+            .filter(account -> !StringUtils.isNumeric(account.getText("Id", "Othr", "Id")));
+    return Stream.concat(agents, accounts).toList();
+  }
+
   /** Reads a pacs.004, and returns the route of its original payment. */
   public Route parseReturnRoute() {
     Route route = parseSettlementRoute(transaction.findElement("RtrChain"), "DbtrAgt", "CdtrAgt");
