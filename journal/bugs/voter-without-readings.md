@@ -20,3 +20,4 @@ It abstained from each batch with a deadline in that time, and as the leader it 
 **The limit.** It needs f + 1 peers that have readings. With fewer, as with one voter down and two that reach no other region, deadlines within 15 s still wait and can fail.
 
 **Tests.** `LateRequestTest.timelyCommitsSucceedAlthoughANeededVoterReachesNoOtherRegion` fails without the fix. `oneLyingPeerCannotLowerTheBoundOfAVoterThatReachesNoOtherRegion` also fails if the lowest answer counts.
+`timelyCommitSucceedsAlthoughOnlyOneRunningVoterReachesOtherRegions` is the expected failure for the limit.

@@ -386,6 +386,23 @@ class LateRequestTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Only one voter has readings; see journal/bugs/voter-without-readings.md.",
+      withExceptions = AssertionError.class)
+  void timelyCommitSucceedsAlthoughOnlyOneRunningVoterReachesOtherRegions() {
+    homeId = 1;
+    startNetwork(0);
+    SimulatedReplica voter = cutForeignLinksOfANeededVoter();
+    SimulatedReplica leader = simulation.findLeader(homeId);
+    simulation.getReplicas(homeId).stream()
+        .filter(replica -> replica.isRunning() && !replica.equals(voter) && !replica.equals(leader))
+        .forEach(this::cutForeignLinks);
+    simulation.runFor(Duration.ofSeconds(70));
+
+    assertCommitSucceeds(createReservation(getTimeIn(3_000)));
+  }
+
+  @Test
   void oneLyingPeerCannotLowerTheBoundOfAVoterThatReachesNoOtherRegion()
       throws ReflectiveOperationException {
     startNetwork(0);
@@ -415,7 +432,11 @@ class LateRequestTest {
     List<SimulatedReplica> followers = new ArrayList<>(simulation.getReplicas(homeId));
     followers.remove(simulation.findLeader(homeId));
     followers.getFirst().kill();
-    SimulatedReplica voter = followers.getLast();
+    cutForeignLinks(followers.getLast());
+    return followers.getLast();
+  }
+
+  private void cutForeignLinks(SimulatedReplica voter) {
     var _ =
         simulation
             .getLinks()
@@ -423,7 +444,6 @@ class LateRequestTest {
                 (from, to) ->
                     !from.region().equals(to.region())
                         && (from.equals(voter.getHost()) || to.equals(voter.getHost())));
-    return voter;
   }
 
   private void cutInboundLinks(int clusterId) {
