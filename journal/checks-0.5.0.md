@@ -61,8 +61,6 @@ The median CPU time is 2% higher, within 0.4.0's range. Only the third pair comp
 - `ArchiveTest`'s idle client checks less of the error's text.
 - `CsvReaderTest` expects three files with an exact sum to be rejected, which it had accepted.
 
-Seed 101825 of `archive` failed in the checker. `DurableState` forgot entries when the retention floor passed them, although their files were never deleted, and an `archive disable` made them count again. It now forgets them at the deletion, and still counts none below the floor.
-
 ## Changed promises
 
 The review found these narrower than in 0.4.0, although the earlier sentence was true:

@@ -33,9 +33,6 @@ final class DurableState {
   /** Flushed entries, and all that an injected disk fault took, since that counts toward f. */
   private final BitSet storedPositions = new BitSet();
 
-  /** Flushed entries below the retention floor that are not deleted. They count once it falls. */
-  private final BitSet expiredPositions = new BitSet();
-
   /** In ascending order. The log has several copies of a stalled chain's batch. */
   private Map<Hash, List<Long>> addressesByHeaderHash = new HashMap<>();
 
@@ -72,7 +69,6 @@ final class DurableState {
   DurableState copyState() {
     DurableState copy = new DurableState(checker, clusterId);
     copy.storedPositions.or(storedPositions);
-    copy.expiredPositions.or(expiredPositions);
     addressesByHeaderHash.forEach(
         (hash, addresses) -> copy.addressesByHeaderHash.put(hash, new ArrayList<>(addresses)));
     copy.syncedAddress = syncedAddress;
@@ -141,17 +137,8 @@ final class DurableState {
     @Override
     public void setRetentionFloor(long position) {
       checker.checkDrop(clusterId, position);
-      storedPositions.or(expiredPositions);
-      expiredPositions.clear();
-      expiredPositions.or(storedPositions.get(0, (int) position));
       storedPositions.clear(0, (int) position);
       super.setRetentionFloor(position);
-    }
-
-    @Override
-    public void deleteFilesBelow(long end) {
-      expiredPositions.clear(0, (int) end);
-      super.deleteFilesBelow(end);
     }
 
     @Override

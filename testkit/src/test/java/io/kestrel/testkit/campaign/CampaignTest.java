@@ -24,6 +24,12 @@ class CampaignTest {
   }
 
   @Test
+  void flushAboveAFormerRetentionFloorConfirmsNoLowerEntry() {
+    assertThat(Campaign.runSeeds(ScenarioKind.ARCHIVE, 104_141, 1, _ -> {}).failureBySeed())
+        .isEmpty();
+  }
+
+  @Test
   void stopJustAfterAFullDiskIsNotTakenForAFailure() {
     assertThat(Campaign.runSeeds(ScenarioKind.MIXED, 16_541, 1, _ -> {}).failureBySeed()).isEmpty();
   }

@@ -41,6 +41,9 @@ public final class StoredHistory {
   /** The result of {@link #computeRevision} when the flush of {@link #durableSize} began. */
   private long durableRevision;
 
+  /** The retention floor when that flush began. It covers no lower position. */
+  private long durableFloor;
+
   private long incompleteTickCount;
   private boolean flushRequested;
   private boolean flushing;
@@ -130,7 +133,10 @@ public final class StoredHistory {
     if (ledgerSize > ledger.getSize() || !isCompleteVoter.getAsBoolean()) {
       return new SyncResponse.Unavailable();
     }
-    boolean isDurable = ledgerSize <= durableSize && durableRevision == computeRevision();
+    boolean isDurable =
+        ledgerSize <= durableSize
+            && durableRevision == computeRevision()
+            && durableFloor <= storage.entries().getRetentionFloor();
     flushRequested |= !isDurable;
     return isDurable ? new SyncResponse.Stored() : new SyncResponse.Unavailable();
   }
@@ -147,6 +153,7 @@ public final class StoredHistory {
     }
     flushing = true;
     long size = ledger.getSize();
+    long floor = storage.entries().getRetentionFloor();
     storage
         .entries()
         .flush(
@@ -160,6 +167,7 @@ public final class StoredHistory {
                     flushedSize -> {
                       durableSize = flushedSize;
                       durableRevision = revision;
+                      durableFloor = floor;
                       flushRequested = false;
                       flushing = false;
                     }));
