@@ -6,9 +6,9 @@
 
 **Cause.** A reference is ignored if it names no credit, and each resend decided that by the current ledger.
 
-**Fix.** A position after the transaction's [binding](follow-up-resend-finds-other-original.md) is ignored too, since it named nothing when the transaction was first executed.
-A transaction without that binding, such as one of 0.4.0 or a pacs.002 with a new `MsgId`, still gets the conflict. It equals a new one whose identifiers name two payments, and moves no money.
+**Fix.** A position after the transaction's [binding](follow-up-resend-finds-other-original.md) or execution is ignored too, since it named nothing then. The execution covers a transaction of 0.4.0.
+A pacs.002 with a new `MsgId` has neither, and still gets the conflict. It equals a first answer to the later reservation with the earlier one's UETR, which must not get that one's status. No money moves.
 
-**Cost.** One more read for a refused transaction with a position.
+**Cost.** Further reads for a refused transaction with a position.
 
 **Test.** `Iso20022Test.resendKeepsItsOutcomeAfterTheLedgerReachesItsForeignReference`.

@@ -6,8 +6,10 @@
 
 **Cause.** A match checked the message's dates and times in the payee's time zone, as if it ordered the payment.
 
-**Fix.** A match uses the easternmost offset. A message that moves money keeps its machine's time zone, which the error names, so a bank's machines need the same `TZ` to repeat each other's messages.
+**Fix.** A match uses the easternmost offset. A further such test got the same error for the payer's own resend on a more western machine. A date that only the machine's time zone puts in the future is now an error unless the transaction is recorded.
 
-**Cost.** None.
+**What remains.** A pacs.004, and a `BizPrcgDt` without an offset, still get the error until that machine's date or time. A return's ID depends on its original, which the validation does not read. Nothing is sent, and a later repeat has the return's outcome. `Iso20022Test.westernMachineRepeatsARecordedReturn` is expected to fail.
 
-**Test.** `Iso20022Test.payeeWestOfThePayerMatchesItsPayment`.
+**Cost.** A payment with tomorrow's date may need a look-up for its error.
+
+**Test.** `Iso20022Test.payeeWestOfThePayerMatchesItsPayment` and `westernMachineRepeatsOnlyARecordedPayment`.

@@ -6,7 +6,7 @@
 
 **Cause.** After its submission had used the deadline, the message looked its open payments up. Concurrent messages share that look-up and the read of the directory, so both have their own timeout.
 
-**Fix.** A message of payments waits for a shared read until one second after its deadline, or after that read's start if that is later. It starts no read after a failed one.
+**Fix.** A message waits for a shared read until one second after its deadline, or after that read's start if that is later. A first version limited only messages of payments, and a further such test showed the same delay for a large pacs.004 or match.
 
 **Cost.** After the deadline, a look-up that takes over a second leaves a recorded payment `PDNG`, and the message must be repeated.
 

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -747,6 +748,8 @@ class Iso20022Test {
     assertThat(network.runAsBank(1, "transfer", "submit", "--file=" + file).exitCode()).isZero();
 
     assertThat(assertFile(2, order, 0, "ACSC")).contains("already_settled");
+    // No binding has this key, as for a return of release 0.4.0.
+    assertFile(2, order.replace(">" + reference + "<", ">" + (reference + 1) + "<"), 0, "ACSC");
     assertFile(2, order.replace("RETURN-1", "RETURN-2"), 1, "RJCT AM05");
   }
 
@@ -761,17 +764,60 @@ class Iso20022Test {
       eastern.waitUntilReady();
       western.waitUntilReady();
       String message =
-          createMessage("pacs008", UUID.randomUUID())
+          addEasternDate(createMessage("pacs008", UUID.randomUUID()))
               .replace("AAAADEF0", "EASTDEF0")
-              .replace("FFFFAUS0", "AAAADEF0")
-              .replace(
-                  "<SttlmInf>",
-                  "<IntrBkSttlmDt>%s</IntrBkSttlmDt><SttlmInf>"
-                      .formatted(LocalDate.now(ZoneOffset.ofHours(14))));
+              .replace("FFFFAUS0", "AAAADEF0");
       assertPost(eastern, "", message, 200, "ACSC");
 
       assertPost(western, "/match", message, 200, "ACSC");
     }
+  }
+
+  @Test
+  void westernMachineRepeatsOnlyARecordedPayment() throws Exception {
+    UUID uetr = UUID.randomUUID();
+    String message = addEasternDate(createMessage("pacs008", uetr));
+    String newMessage = message.replace(uetr.toString(), UUID.randomUUID().toString());
+
+    assertThat(postInTimeZone(1, "GMT+14:00", message)).containsExactly(200);
+
+    assertThat(postInTimeZone(1, "GMT-12:00", message, newMessage)).containsExactly(200, 400);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A return's date is checked before its original is read.",
+      withExceptions = AssertionError.class)
+  void westernMachineRepeatsARecordedReturn() throws Exception {
+    UUID uetr = UUID.randomUUID();
+    assertFile(1, createMessage("pacs008", uetr), 0, "ACSC");
+    String order = addEasternDate(createMessage("pacs004", uetr));
+    if (!postInTimeZone(2, "GMT+14:00", order).equals(List.of(200))) {
+      throw new IllegalStateException("the first return did not settle");
+    }
+
+    assertThat(postInTimeZone(2, "GMT-12:00", order)).containsExactly(200);
+  }
+
+  private static String addEasternDate(String message) {
+    return message.replace(
+        "<SttlmInf>",
+        "<IntrBkSttlmDt>%s</IntrBkSttlmDt><SttlmInf>"
+            .formatted(LocalDate.now(ZoneOffset.ofHours(14))));
+  }
+
+  /** Returns the HTTP statuses that a new gateway of the bank gives {@code messages}. */
+  private List<Integer> postInTimeZone(int bankId, String timeZone, String... messages)
+      throws IOException, InterruptedException {
+    List<Integer> statuses = new ArrayList<>();
+    try (GatewayProcess gateway =
+        new GatewayProcess(network.getProfileFile(bankId), "-Duser.timezone=" + timeZone)) {
+      gateway.waitUntilReady();
+      for (String message : messages) {
+        statuses.add(gateway.sendPost("/v1/iso20022", message).status());
+      }
+    }
+    return statuses;
   }
 
   /** The first entry lacks the TxId, as that of a bank that keys on UETRs alone does. */

@@ -137,20 +137,29 @@ public final class InstructionSpool implements Closeable {
     }
   }
 
-  /** Notes the IllegalArgumentException of {@code check} as a {@link DeferredError}. */
-  void runCheckUnlessRecorded(Instruction row, Runnable check) {
+  /**
+   * Notes the IllegalArgumentException of {@code check} as a {@link DeferredError}, and then
+   * returns false.
+   */
+  boolean runCheckUnlessRecorded(int line, Instruction row, Runnable check) {
     try {
       check.run();
+      return true;
     } catch (IllegalArgumentException exception) {
-      addDeferredError(row, String.valueOf(exception.getMessage()));
+      addDeferredError(line, row, String.valueOf(exception.getMessage()));
+      return false;
     }
   }
 
   void addDeferredError(Instruction row, String message) {
+    addDeferredError(row.line(), row, message);
+  }
+
+  private void addDeferredError(int line, Instruction row, String message) {
     if (deferredErrors.size() == MAX_DEFERRED_ERROR_COUNT) {
-      throw createFailure(row.line(), message);
+      throw createFailure(line, message);
     }
-    deferredErrors.add(new DeferredError(row.line(), row.listKeys(), message));
+    deferredErrors.add(new DeferredError(line, row.listKeys(), message));
   }
 
   List<DeferredError> listDeferredErrors() {

@@ -12,9 +12,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.time.Clock;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.xml.sax.SAXException;
 
@@ -25,6 +27,9 @@ final class MessageReader implements MessageParser.Listener {
   private final RecordLimitInputStream input;
   private final InstructionSpool spool;
   private final SettlementTerms terms;
+
+  /** Those of a machine in the easternmost time zone, which may have paid the message already. */
+  private final SettlementTerms easternTerms;
 
   /** The headers' {@code MsgDefIdr}s, which may precede the message. */
   private final List<MessageElement> definitions = new ArrayList<>();
@@ -39,6 +44,7 @@ final class MessageReader implements MessageParser.Listener {
     this.input = input;
     this.spool = spool;
     this.terms = new SettlementTerms(clock);
+    this.easternTerms = new SettlementTerms(clock.withZone(ZoneOffset.MAX));
   }
 
   /** Throws {@link InputException} with the message's errors. */
@@ -128,7 +134,35 @@ final class MessageReader implements MessageParser.Listener {
     groupHeader = record;
     spool.runCheck(record.getLine(), () -> record.requireText("MsgId"));
     if (movesMoney()) {
-      spool.runCheck(record.getLine(), () -> terms.validateGroupHeader(record));
+      checkTerms(record.getLine(), checker -> checker.validateGroupHeader(record));
+    }
+  }
+
+  /** Omits a credit transfer's error that depends on the time zone, which its rows defer. */
+  private boolean checkTerms(int line, Consumer<SettlementTerms> check) {
+    return (getKind().isCreditTransfer() && passesInEasternZone(check))
+        || spool.runCheck(line, () -> check.accept(terms));
+  }
+
+  private boolean passesInEasternZone(Consumer<SettlementTerms> check) {
+    try {
+      check.accept(easternTerms);
+      return true;
+    } catch (IllegalArgumentException _) {
+      return false;
+    }
+  }
+
+  private void deferTermErrors(Instruction row, MessageElement header, MessageElement transaction) {
+    if (spool.runCheckUnlessRecorded(
+        header.getLine(), row, () -> terms.validateGroupHeader(header))) {
+      spool.runCheckUnlessRecorded(
+          row.line(),
+          row,
+          () -> {
+            terms.validateTransaction(header, transaction);
+            SettlementTerms.validateExpiry(transaction);
+          });
     }
   }
 
@@ -138,7 +172,7 @@ final class MessageReader implements MessageParser.Listener {
     int line = transaction.getLine();
     if (header == null
         || (movesMoney()
-            && !spool.runCheck(line, () -> terms.validateTransaction(header, transaction)))) {
+            && !checkTerms(line, checker -> checker.validateTransaction(header, transaction)))) {
       return;
     }
     try {
@@ -147,7 +181,7 @@ final class MessageReader implements MessageParser.Listener {
             line,
             () -> {
               Instruction row = CreditTransferParser.parseTransaction(header, transaction);
-              spool.runCheckUnlessRecorded(row, () -> SettlementTerms.validateExpiry(transaction));
+              deferTermErrors(row, header, transaction);
               return row;
             });
       } else if (spool.runCheck(line, () -> SettlementTerms.validateExpiry(transaction))) {

@@ -18,9 +18,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
-import java.time.Clock;
 import java.time.Duration;
-import java.time.ZoneId;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -127,8 +125,7 @@ public final class MessageService implements AutoCloseable {
     }
     try (BankCall call = bank.beginCall(List.of())) {
       if (header.ordersPayments(message.options)) {
-        return submitPayments(
-            new PaymentClient(call.getClient(), outcomeListener), message, header);
+        return submitPayments(new CachedClient(call.getClient(), outcomeListener), message, header);
       }
       Writer report = new StringBuilderWriter();
       // The entry that binds a follow-up is no outcome of its transaction.
@@ -183,12 +180,14 @@ public final class MessageService implements AutoCloseable {
   }
 
   /** The client of one message. */
-  private class CachedClient extends SdkLedgerClient {
+  private final class CachedClient extends SdkLedgerClient {
     private final Consumer<Outcome> outcomeListener;
+    private final long deadlineNanos;
 
     CachedClient(BankClient callClient, Consumer<Outcome> outcomeListener) {
       super(callClient, cache);
       this.outcomeListener = outcomeListener;
+      deadlineNanos = System.nanoTime() + callClient.getTimeout().toNanos();
     }
 
     /** The caller repeats a refused message, so the window does not. */
@@ -236,16 +235,6 @@ public final class MessageService implements AutoCloseable {
     private Outcome reportOutcome(Outcome outcome) {
       outcomeListener.accept(outcome);
       return outcome;
-    }
-  }
-
-  /** The client of a message that orders payments, whose reads precede and follow those. */
-  private final class PaymentClient extends CachedClient {
-    private final long deadlineNanos;
-
-    PaymentClient(BankClient callClient, Consumer<Outcome> outcomeListener) {
-      super(callClient, outcomeListener);
-      deadlineNanos = System.nanoTime() + callClient.getTimeout().toNanos();
     }
 
     /** A read that starts with the call ends first, with the cause of its own timeout. */

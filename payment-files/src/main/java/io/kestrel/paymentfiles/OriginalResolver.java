@@ -38,7 +38,7 @@ record OriginalResolver(
           requireOriginal(
               incoming.getPayment(followUp.ids(), followUp.position(), followUp.route()));
     } catch (RefusalException refusal) {
-      return wasBoundBeforeItsPosition()
+      return precedesItsPosition()
           ? new OriginalResolver(incoming, bindings, followUp.withoutPosition(), key, idDeriver)
               .bindOriginal()
           : findOriginalOfFormerBank(refusal);
@@ -51,12 +51,15 @@ record OriginalResolver(
   }
 
   /** Such a position was another system's reference, which the ledger has reached since. */
-  private boolean wasBoundBeforeItsPosition() {
+  private boolean precedesItsPosition() {
     if (followUp.position() == Entry.NO_POSITION || followUp.ids().listKeys().isEmpty()) {
       return false;
     }
-    TransferReceipt binding = incoming.ledger().findEntries(List.of(key)).get(key);
-    return binding != null && binding.getPosition() < followUp.position();
+    // Release 0.4.0 recorded no binding, but only the execution.
+    TransferReceipt payment = incoming.findPayment(followUp.ids(), followUp.route());
+    List<UUID> keys = payment == null ? List.of(key) : List.of(key, idDeriver.apply(payment));
+    return incoming.ledger().findEntries(keys).values().stream()
+        .anyMatch(entry -> entry.getPosition() < followUp.position());
   }
 
   private TransferReceipt bindPayment(TransferReceipt payment, boolean isRouted) {

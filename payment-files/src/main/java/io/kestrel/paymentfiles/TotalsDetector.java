@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,16 +42,20 @@ final class TotalsDetector {
       return cells.stream().anyMatch(cell -> POSSIBLE_LABEL.matcher(cell).find());
     }
 
-    /** Returns whether this row has the amount of {@code other}, and a label with its name. */
+    /**
+     * Returns whether this row has the amount of {@code other}, and adds a label to a cell of it.
+     */
     boolean isSubtotalOf(Payment other) {
       return amount.compareTo(other.amount) == 0
-          && cells.stream()
-              .map(POSSIBLE_LABEL::matcher)
-              .filter(Matcher::find)
-              .map(label -> CsvHeader.stripSpace(label.replaceAll("").replace(":", "")))
-              .filter(name -> !name.isEmpty())
-              .anyMatch(
-                  name -> other.cells.stream().map(CsvHeader::stripSpace).anyMatch(name::equals));
+          && IntStream.range(0, Math.min(cells.size(), other.cells.size()))
+              .anyMatch(index -> addsLabel(cells.get(index), other.cells.get(index)));
+    }
+
+    private static boolean addsLabel(String cell, String otherCell) {
+      String name = CsvHeader.stripSpace(otherCell);
+      return !name.isEmpty()
+          && cell.contains(name)
+          && POSSIBLE_LABEL.matcher(cell.replace(name, " ")).find();
     }
   }
 
@@ -196,7 +199,7 @@ final class TotalsDetector {
   private @Nullable Payment groupTotal;
 
   private final Map<String, Sum> sumsByCurrency = new HashMap<>();
-  private final Map<String, Sum> unlabelledSumsByCurrency = new HashMap<>();
+  private final Map<String, Sum> labelledSumsByCurrency = new HashMap<>();
   private @Nullable Payment previousPayment;
   private Sum overallSum = Sum.EMPTY;
   private final BitSet alwaysFilledColumns = new BitSet();
@@ -226,26 +229,35 @@ final class TotalsDetector {
         groupTotal = total;
       }
     }
-    if (groupTotal == null) {
-      groupTotal = findTotalOfSingleRowGroups(payment, currency);
+    if (groupTotal == null && previousPayment != null) {
+      groupTotal = findSubtotal(previousPayment, payment);
+    }
+    previousPayment = payment;
+    if (payment.containsLabel()) {
+      labelledSumsByCurrency.put(
+          currency, labelledSumsByCurrency.getOrDefault(currency, Sum.EMPTY).addPayment(payment));
     }
     return verdict;
   }
 
-  /**
-   * Returns the subtotal of one adjacent row, or a labelled payment with the sum of the rows above
-   * that contain no label, or null.
-   */
-  private @Nullable Payment findTotalOfSingleRowGroups(Payment payment, String currency) {
-    Payment previous = previousPayment;
-    previousPayment = payment;
-    Sum sum = unlabelledSumsByCurrency.getOrDefault(currency, Sum.EMPTY);
-    if (!payment.containsLabel()) {
-      unlabelledSumsByCurrency.put(currency, sum.addPayment(payment));
-      return previous != null && previous.isSubtotalOf(payment) ? previous : null;
+  private static @Nullable Payment findSubtotal(Payment upper, Payment lower) {
+    if (lower.isSubtotalOf(upper)) {
+      return lower;
     }
-    boolean isGrandTotal = sum.rowCount > 1 && payment.amount.compareTo(sum.total) == 0;
-    return isGrandTotal || (previous != null && payment.isSubtotalOf(previous)) ? payment : null;
+    return upper.isSubtotalOf(lower) ? upper : null;
+  }
+
+  /**
+   * Subtotals add up to the payments, and with a grand total to twice those. Returns the largest of
+   * such rows of {@code currency}, or null.
+   */
+  private @Nullable Payment findTotalAmongLabelledRows(String currency, Sum sum) {
+    Sum labelledSum = labelledSumsByCurrency.getOrDefault(currency, Sum.EMPTY);
+    BigDecimal otherTotal = sum.total.subtract(labelledSum.total);
+    boolean isSumOfOthers =
+        labelledSum.total.compareTo(otherTotal) == 0
+            || labelledSum.total.compareTo(otherTotal.multiply(BigDecimal.TWO)) == 0;
+    return labelledSum.rowCount > 1 && isSumOfOthers ? labelledSum.largestPayment : null;
   }
 
   /**
@@ -253,8 +265,13 @@ final class TotalsDetector {
    * label.
    */
   List<Payment> listSumsOfOthers() {
+    Stream<Payment> labelledTotals =
+        sumsByCurrency.entrySet().stream()
+            .flatMap(
+                pair ->
+                    Stream.ofNullable(findTotalAmongLabelledRows(pair.getKey(), pair.getValue())));
     return Stream.concat(
-            Stream.ofNullable(groupTotal),
+            Stream.concat(Stream.ofNullable(groupTotal), labelledTotals),
             Stream.concat(Stream.of(overallSum), sumsByCurrency.values().stream())
                 .flatMap(sum -> Stream.ofNullable(sum.findSumOfOthers())))
         .distinct()

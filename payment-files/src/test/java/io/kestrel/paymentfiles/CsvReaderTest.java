@@ -316,6 +316,10 @@ class CsvReaderTest {
             + " Bo,1,3,7,EUR/Bo,1,3,7,EUR/",
         "name,from,to,amount,currency/Al,1,3,50,EUR/Total IT,1,3,50,EUR/Bo,1,3,7,EUR/Total"
             + " HR,1,3,7,EUR/Grand Total,1,3,57,EUR/",
+        "name,from,to,amount,currency/Al,1,3,50,EUR/Bo,1,3,7,EUR/Total for Al,1,3,50,EUR/Total for"
+            + " Bo,1,3,7,EUR/",
+        "name,from,to,amount,currency/Soma Das,1,3,50,EUR/Total (Soma"
+            + " Das),1,3,50,EUR/Bo,1,3,7,EUR/Total (Bo),1,3,7,EUR/",
         "from,to,amount,currency/1,3,10,EUR/1,3,10,EUR/1,3,10,EUR/1,3,30,EUR/",
         "name,from,to,amount,currency/Al,1,3,5,EUR/Bo,1,3,5,EUR/Cy,1,3,5,EUR/Razem,1,3,15,EUR/Di,1,3,5,EUR/",
         "name,from,to,amount,currency/Al,1,3,51,EUR/Bo,1,3,62,EUR/Cy,1,3,73,EUR/Razem,1,3,135,EUR/",
@@ -336,6 +340,8 @@ class CsvReaderTest {
         "id,from,to,amount,currency/A1,1,3,5,EUR/A2,1,3,5,EUR/RENT,1,3,5,EUR/",
         "name,from,to,amount,currency/Al,1,3,10,EUR/Bo,1,3,20,EUR/Cy,1,3,30,EUR/",
         "name,from,to,amount,currency/Soma Das,1,3,5,EUR/Al,1,3,5,EUR/Bo,2,4,7,USD/",
+        "name,type,memo,from,to,amount,currency/Al,Pay,Pay total,1,3,25,EUR/Bo,Pay,Pay"
+            + " total,1,3,25,EUR/Cy,Pay,Pay total,1,3,31,EUR/",
         "name,from,to,amount,currency/Al,1,3,120,EUR/Bo,1,3,310,EUR/Total,1,3,900,EUR/",
         "id,from,to,amount,currency/A1,1,3,120,EUR/A2,1,3,310,EUR/RENT,1,3,900,EUR/",
         "name,from,to,amount,currency,note/Al,1,3,5,EUR,a/Bo,1,3,6,EUR,b/Cy,1,3,7,EUR,/"

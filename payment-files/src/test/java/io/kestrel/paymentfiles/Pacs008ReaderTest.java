@@ -264,6 +264,9 @@ class Pacs008ReaderTest {
   private static List<Transfer> readTransfers(String text) throws IOException {
     try (InstructionSpool spool = new InstructionSpool()) {
       readMessage(text, spool);
+      if (!spool.listDeferredErrors().isEmpty()) {
+        throw new InputException(spool.listDeferredErrors().getFirst().formatText());
+      }
       return Spools.readTransfers(spool);
     }
   }
