@@ -361,6 +361,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A numbered payment blocked the payee's match of an equal `TxId`](bugs/numbered-payment-blocks-payee.md)
 - [A resent return paid another bank if its first payer keys on UETRs alone](bugs/uetr-only-return-resend-pays-other-bank.md)
 - [A flush under a higher retention floor confirmed the whole history](bugs/flush-predates-lower-floor.md)
+- [`recover` voided archived entries after an old backup without a word](bugs/recover-voids-archive-beyond-backup.md)
 
 ## Bugs found after release 0.3.0
 

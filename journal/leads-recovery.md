@@ -14,7 +14,7 @@ Independent, model-run tests suspected these. Those that were bugs have a file i
 | `prepare` ignores the profile's state file and pins. | [It asks their voters](bugs/sign-misses-live-network.md). |
 | A topology entry of the old network passes as one of the new. | `Issuer` and `TopologyChange` accept only positions from the recovery on. |
 | A recovered network is admitted to its former store. | [`owner` names the network](bugs/two-networks-share-a-store.md). |
-| `recover adopt` names the successor of the profile's region, not of a moved bank's home. | That is right: `region` is only where a client connects first, and it finds the bank's home from there. |
+| `recover adopt` names the successor of the profile's region, not of a moved bank's home. | That is right for a kept move: `region` is only where a client connects first, and it finds the bank's home from there. After a void first move it gets `WRONG_REGION`, since `adopt` is offline and has no state. The manual has operators repeat the move. |
 | The page does not say to run `bank migrate` again. | It does, and so does `adopt`. |
 | Two extracted archives that fill each other's gaps need `--accept-loss`. | They should: [every archive](bugs/extract-stops-at-damage.md) shows that later entries existed. |
 | For 30 s after a change of store, a disk's snapshot can name only the former one. | An offline command then fails, and names that store. The next snapshot ends that. After a disaster in that time, `recover extract` reads the new store without any snapshot. |

@@ -8,6 +8,8 @@
 
 **Fix.** `ArchivedEntries` supplies any entry that the sources lack, from the intact blocks of every archive that their snapshots name.
 
+**Also.** Each disk read its archive before any other source was tried, so a store that hung delayed every dropped segment that a backup had. [Reading it after a disable](disable-blocks-archived-reads.md) widened that. Archives now follow all local files.
+
 **Cost.** A real gap is reported only after each of those stores has answered or timed out.
 
 **Test.** `ArchiveCommandTest.archivesToADirectory`, in which a disk lacks a retained segment.

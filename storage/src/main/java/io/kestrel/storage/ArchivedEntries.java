@@ -6,7 +6,9 @@ import io.kestrel.ledger.Archive;
 import io.kestrel.ledger.LedgerSnapshot;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.protocol.command.ArchiveLocation;
 import io.kestrel.protocol.command.ArchivedRange;
+import io.kestrel.storage.archive.ArchiveScanner;
 import io.kestrel.storage.archive.ObjectFile;
 import io.kestrel.storage.archive.ObjectStores;
 import io.kestrel.storage.entries.IntactBlockScanner;
@@ -18,13 +20,18 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The intact blocks of every archive that the sources' snapshots name, at any recorded position.
  * Thread-safe.
  */
 final class ArchivedEntries implements SurvivingEntries.Copy {
+  private static final long LISTING_TIMEOUT_SECONDS = 10;
+
   /** An archive, with the credentials of the source that names it. */
   record Reference(Archive archive, ObjectStores stores) {}
 
@@ -40,6 +47,32 @@ final class ArchivedEntries implements SurvivingEntries.Copy {
         .flatMap(cluster -> cluster.getHistory().listReadableArchives().stream())
         .map(archive -> new Reference(archive, stores))
         .toList();
+  }
+
+  /**
+   * Returns the stores that list an object for {@code position}, which no snapshot need record.
+   * Omits those that do not respond.
+   */
+  List<ArchiveLocation> listLocationsWithPosition(long position) {
+    List<CompletableFuture<Optional<ArchiveLocation>>> listings =
+        references.stream()
+            .map(
+                reference ->
+                    CompletableFuture.supplyAsync(
+                            () -> findLocationWithPosition(reference, position),
+                            task -> Thread.ofPlatform().daemon().start(task))
+                        .orTimeout(LISTING_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                        .exceptionally(_ -> Optional.empty()))
+            .toList();
+    return listings.stream().flatMap(listing -> listing.join().stream()).distinct().toList();
+  }
+
+  private static Optional<ArchiveLocation> findLocationWithPosition(Reference reference, long position) {
+    return Optional.of(reference.archive().location())
+        .filter(
+            location ->
+                new ArchiveScanner(reference.stores().openStore(location), SegmentLayout.DEFAULT)
+                    .listsPosition(position));
   }
 
   @Override

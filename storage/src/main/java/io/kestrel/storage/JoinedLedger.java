@@ -7,6 +7,7 @@ import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.CutId;
+import io.kestrel.protocol.command.ArchiveLocation;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.TreeHead;
@@ -79,9 +80,9 @@ public record JoinedLedger(
     }
     sources.forEach(source -> copies.addAll(source.listCopies()));
     sources.forEach(source -> copies.add(source::visitEarlierLoggedEntries));
-    copies.add(
-        new ArchivedEntries(
-            sources.stream().flatMap(source -> source.listArchives().stream()).toList()));
+    // A store that hangs must delay no entry that a source has.
+    sources.forEach(source -> copies.addAll(source.listDroppedCopies()));
+    copies.add(openArchives(sources));
     sources.forEach(source -> copies.addAll(source.listQuarantinedCopies()));
     SurvivingEntries entries = new SurvivingEntries(copies);
     long end = sources.stream().mapToLong(RecoverySource::getStoredEnd).max().orElseThrow();
@@ -103,6 +104,11 @@ public record JoinedLedger(
             .toList(),
         listUnexecutedCutSources(logs),
         sources);
+  }
+
+  private static ArchivedEntries openArchives(List<RecoverySource> sources) {
+    return new ArchivedEntries(
+        sources.stream().flatMap(source -> source.listArchives().stream()).toList());
   }
 
   private static RecoverySource selectNewestSource(List<RecoverySource> sources) {
@@ -144,6 +150,13 @@ public record JoinedLedger(
   /** Returns the sources' newest snapshot, unverified, or null. */
   public @Nullable Snapshot readNewestSnapshot() {
     return selectNewestSource(sources).readSnapshot();
+  }
+
+  /** Returns the responding archives that end after the head, and after every extracted source. */
+  public List<ArchiveLocation> listLongerArchives() {
+    return openArchives(sources)
+        .listLocationsWithPosition(
+            sources.stream().mapToLong(RecoverySource::readArchiveEnd).reduce(head.size(), Math::max));
   }
 
   /** Returns the failure for the first entry below the head that no source has, or null. */

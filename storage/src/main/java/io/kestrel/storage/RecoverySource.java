@@ -44,6 +44,7 @@ public final class RecoverySource {
   private final TreeHead head;
   private final @Nullable SnapshotCertificate certificate;
   private final List<SurvivingEntries.Copy> copies = new ArrayList<>();
+  private final List<SurvivingEntries.Copy> droppedCopies = new ArrayList<>();
   private final List<SurvivingEntries.Copy> quarantinedCopies = new ArrayList<>();
   private final List<ArchivedEntries.Reference> archives;
   private final ExecutedLog log;
@@ -95,17 +96,17 @@ public final class RecoverySource {
                 ? openSubdirectory(directory, DirectoryStorage.LOG_DIRECTORY)
                 : null);
     copies.add(log);
-    IntactBlockScanner blocks =
-        FileStorage.isDataDirectory(directory)
-            ? new IntactBlockScanner(new BadSectorDirectory(FileStorage.openEntries(directory)))
-            : null;
-    long ownEnd = blocks == null ? 0 : blocks.findEnd();
+    long ownEnd = 0;
     long quarantinedEnd = 0;
-    if (blocks != null) {
+    if (FileStorage.isDataDirectory(directory)) {
+      Directory entries = openSubdirectory(directory, DirectoryStorage.ENTRIES_DIRECTORY);
+      IntactBlockScanner blocks = new IntactBlockScanner(entries);
       copies.add(blocks::visitEntries);
-      IntactBlockScanner quarantined =
-          IntactBlockScanner.createForQuarantinedFiles(
-              openSubdirectory(directory, DirectoryStorage.ENTRIES_DIRECTORY));
+      ownEnd = blocks.findEnd();
+      droppedCopies.add(
+          new IntactBlockScanner(new BadSectorDirectory(FileStorage.openEntries(directory)))
+              ::visitEntries);
+      IntactBlockScanner quarantined = IntactBlockScanner.createForQuarantinedFiles(entries);
       quarantinedCopies.add(quarantined::visitEntries);
       quarantinedEnd = quarantined.findEnd();
     }
@@ -228,7 +229,7 @@ public final class RecoverySource {
         : Set.of();
   }
 
-  /** Returns the entries below the head. */
+  /** Returns the entries below the head that the directory itself has. */
   public SegmentScanner.RangeScanner openEntries() {
     return new SurvivingEntries(listCopies());
   }
@@ -244,6 +245,11 @@ public final class RecoverySource {
 
   List<SurvivingEntries.Copy> listCopies() {
     return copies;
+  }
+
+  /** These read a dropped segment from an archive, and prefer an object with the stored root. */
+  List<SurvivingEntries.Copy> listDroppedCopies() {
+    return droppedCopies;
   }
 
   /** A diverged execution may have written these, so the source does not vouch for them. */

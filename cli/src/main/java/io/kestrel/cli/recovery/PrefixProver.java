@@ -21,6 +21,7 @@ import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.protocol.command.ArchiveLocation;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
@@ -284,6 +285,11 @@ final class PrefixProver {
       if (source.hasDamagedLog() && !requireNonNull(longest).endsAtIntactLog()) {
         evidence.add(Inspection.describeDamagedLog(source.getName()));
       }
+    }
+    for (ArchiveLocation location : requireNonNull(longest).listLongerArchives()) {
+      evidence.add(
+          "the archive at %s lists later entries; pass the output of 'kestrel recover extract' as a source"
+              .formatted(location));
     }
     for (UncommittedEntries suffix : requireNonNull(longest).uncommitted()) {
       if (VoidEntries.hasClientEntry(suffix, size)) {

@@ -115,6 +115,7 @@ class ArchiveCommandTest {
           "audit", "--data-directory", data, "--genesis", network.getGenesisFile());
       assertRecoverableFromTheArchiveAlone(network, location);
       assertRecoverableWithoutReplay(network);
+      assertLaterObjectIsEvidenceOfLoss(network, location);
       assertDamagedCopyIsSkipped(network);
     }
   }
@@ -155,6 +156,19 @@ class ArchiveCommandTest {
     store.createObject("segment-0.forged", ByteRangeSource.wrap(createForgedSegment()));
     assertThat(extract.apply(directory.resolve("ambiguous")).errorOutput())
         .contains("segment-0.forged", "hold different entries");
+  }
+
+  private static void assertLaterObjectIsEvidenceOfLoss(BankNetwork network, String location) {
+    Path disk = network.getReplicas().getFirst().getDataDirectory();
+    Object[] command = {"recover", "inspect", "--genesis", network.getGenesisFile(), disk};
+    String warning = "the archive at " + location + " lists later entries";
+    assertThat(EmbeddedNetwork.runCommand(command)).doesNotContain(warning);
+
+    ObjectStores.createForDataDirectory(disk)
+        .openStore(new ArchiveLocation(location))
+        .createObject("segment-16.later", ByteRangeSource.wrap(new byte[100]));
+
+    assertThat(EmbeddedNetwork.runCommand(command)).contains(warning);
   }
 
   /** Returns a first segment that is consistent, but has another root. */

@@ -38,6 +38,11 @@ public record ArchiveScanner(ObjectStore store, SegmentLayout layout) {
     return namesByIndex;
   }
 
+  /** Returns whether an object has the name of the segment with {@code position}. */
+  public boolean listsPosition(long position) {
+    return !store.listNames(NAME_PREFIX + (position >>> layout.segmentLevel()) + ".").isEmpty();
+  }
+
   /** Returns the end of the segments that the readable catalogs list, which may have been lost. */
   public long countCatalogedSegments() {
     long count = 0;

@@ -1,0 +1,13 @@
+# `recover` voided archived entries after an old backup without a word
+
+**Found by** an independent, model-run test of the operator's tools, on real processes.
+
+**Symptom.** The only source was a backup, or a voter that had stopped early. The archive that it named was reachable, and had a million later entries. `prepare` voided them without `--accept-loss`.
+
+**Cause.** The evidence of later entries came only from the sources' own files.
+
+**Fix.** Each archive that a source names is asked whether it lists the segment of the first void position. If so, `prepare` stops, and names `recover extract`.
+
+**Cost.** Up to 10 s if a store hangs; such a store shows nothing. An object that a liar has added makes `prepare` ask for `--accept-loss`.
+
+**Test.** `ArchiveCommandTest.archivesToADirectory`, with a later object.
