@@ -67,7 +67,8 @@ final class ArchivedEntries implements SurvivingEntries.Copy {
     return listings.stream().flatMap(listing -> listing.join().stream()).distinct().toList();
   }
 
-  private static Optional<ArchiveLocation> findLocationWithPosition(Reference reference, long position) {
+  private static Optional<ArchiveLocation> findLocationWithPosition(
+      Reference reference, long position) {
     return Optional.of(reference.archive().location())
         .filter(
             location ->

@@ -156,7 +156,9 @@ public record JoinedLedger(
   public List<ArchiveLocation> listLongerArchives() {
     return openArchives(sources)
         .listLocationsWithPosition(
-            sources.stream().mapToLong(RecoverySource::readArchiveEnd).reduce(head.size(), Math::max));
+            sources.stream()
+                .mapToLong(RecoverySource::readArchiveEnd)
+                .reduce(head.size(), Math::max));
   }
 
   /** Returns the failure for the first entry below the head that no source has, or null. */

@@ -662,8 +662,8 @@ final class PrefixProver {
                   missing.hasArchiveFailed()
                       ? ""
                       : "\n"
-                            + "If there is none, 'kestrel recover prepare --accept-loss' keeps the"
-                            + " entries before the first gap."),
+                          + "If there is none, 'kestrel recover prepare --accept-loss' keeps the"
+                          + " entries before the first gap."),
           cause);
     }
     return new CommandFailure(
