@@ -82,6 +82,8 @@ By reading, unless one says that it was seen.
 
 **Payments and clients**
 
+- A match may be `ACSC` for a second UETR of one `TxId`, whose submission was a conflict. It gives the first payment's position.
+- Under `--uetr-only`, a refused marker of a hexadecimal `TxId` may refuse its payment without a look-up.
 - A batch's binding hash counts typographic punctuation. Removing it from details may equate different names in GBK or Shift-JIS.
 - Seen: each repetition of a large pacs.004 redoes the earlier pages, so 16,000 returns needed seven attempts. Each first follow-up by `TxId` alone searches all banks.
 - Seen: 3,000 reservations of a pacs.008 took 4.6 s against 1.8 s, because each makes a read. A camt.054 of 3,000 commits took 30 s against 10 s for the feed.

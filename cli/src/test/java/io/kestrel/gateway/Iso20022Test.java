@@ -820,32 +820,55 @@ class Iso20022Test {
     return statuses;
   }
 
-  /** The first entry lacks the TxId, as that of a bank that keys on UETRs alone does. */
   @Test
   void returnOfAnUnrecordedTxIdPaysNoOtherBankAfterTheBicMoves() throws IOException {
-    network.executeCommand(List.of(createEntry(4, "UOUODEF0", 400L)));
+    String resend = returnAndMoveBic("UNRECORDED", "UOUO", /* statesTransactionId= */ true);
+
+    assertFile(2, resend, 1, "PDNG RC01");
+  }
+
+  /** A first return without the TxId leaves no marker, like every return of release 0.4.0. */
+  @Test
+  @ExpectedToFail(
+      value = "No entry has the TxId of the first original.",
+      withExceptions = AssertionError.class)
+  void unmarkedReturnOfAnUnrecordedTxIdPaysNoOtherBankAfterTheBicMoves() throws IOException {
+    String resend = returnAndMoveBic("UNMARKED", "UNUN", /* statesTransactionId= */ false);
+
+    assertFile(2, resend, 1, "PDNG RC01");
+  }
+
+  /**
+   * Bank 4's payment lacks the TxId, as that of a bank that keys on UETRs alone does. After its
+   * return, bank 1 gets the BIC, and pays under that TxId. Returns the resend by the TxId alone.
+   */
+  private String returnAndMoveBic(
+      String transactionId, String bankCode, boolean statesTransactionId) throws IOException {
+    network.executeCommand(List.of(createEntry(4, bankCode + "DEF0", 400L)));
     UUID uetr = UUID.randomUUID();
-    assertFile(4, createMessage("pacs008", uetr).replace("AAAA", "UOUO"), 0, "ACSC");
-    String order =
-        createMessage("pacs004", uetr)
-            .replace("AAAA", "UOUO")
-            .replace("<OrgnlUETR>", "<OrgnlTxId>UNRECORDED</OrgnlTxId><OrgnlUETR>");
-    assertFile(2, order, 0, "ACSC");
+    assertFile(4, createMessage("pacs008", uetr).replace("AAAA", bankCode), 0, "ACSC");
+    String order = createMessage("pacs004", uetr).replace("AAAA", bankCode);
+    String element = "<OrgnlTxId>" + transactionId + "</OrgnlTxId>";
+    assertFile(
+        2,
+        statesTransactionId ? order.replace("<OrgnlUETR>", element + "<OrgnlUETR>") : order,
+        0,
+        "ACSC");
     network.executeCommand(
         List.of(
-            createEntry(4, "UOUODEF1", 400L),
-            createEntry(1, "AAAADEF0 USABA:011104238 UOUODEF0", 100L, 101L)));
-    UUID laterUetr = UUID.randomUUID();
-    String payment = addTransactionId(createMessage("pacs008", laterUetr), "UNRECORDED");
-    assertFile(1, payment.replace("AAAA", "UOUO"), 0, "ACSC");
-
-    assertFile(2, order.replaceAll("<OrgnlUETR>.*", ""), 1, "PDNG RC01");
-
-    assertFile(2, order.replace(uetr.toString(), laterUetr.toString()), 0, "ACSC");
+            createEntry(4, bankCode + "DEF1", 400L),
+            createEntry(1, "AAAADEF0 USABA:011104238 " + bankCode + "DEF0", 100L, 101L)));
+    String payment = addTransactionId(createMessage("pacs008", UUID.randomUUID()), transactionId);
+    assertFile(1, payment.replace("AAAA", bankCode), 0, "ACSC");
+    return order.replaceAll("<OrgnlUETR>.*", element);
   }
 
   @ParameterizedTest
-  @CsvSource({"DDDDUSN0,EEEEKYK0", "DE89370400440532013000,DE02120300000000202051"})
+  @CsvSource({
+    "DDDDUSN0,EEEEKYK0",
+    "DE89370400440532013000,DE02120300000000202051",
+    "123456789,987654321"
+  })
   void otherOnwardRouteIsAConflict(String paidValue, String otherValue) throws IOException {
     String message =
         createMessage("pacs008", UUID.randomUUID())
@@ -853,7 +876,9 @@ class Iso20022Test {
             .replace(
                 "<Dbtr>",
                 "<InstdAgt><FinInstnId><BICFI>FFFFAUS0</BICFI></FinInstnId></InstdAgt>"
-                    + "<IntrmyAgt1><FinInstnId><BICFI>DDDDUSN0</BICFI></FinInstnId></IntrmyAgt1><Dbtr>")
+                    + "<IntrmyAgt1><FinInstnId><BICFI>DDDDUSN0</BICFI></FinInstnId></IntrmyAgt1>"
+                    + "<IntrmyAgt2><FinInstnId><BICFI>GHGHUSN0</BICFI></FinInstnId></IntrmyAgt2>"
+                    + "<IntrmyAgt2Acct><Id><Othr><Id>123456789</Id></Othr></Id></IntrmyAgt2Acct><Dbtr>")
             .replace(
                 "<Cdtr>",
                 "<CdtrAgtAcct><Id><IBAN>DE89370400440532013000</IBAN></Id></CdtrAgtAcct><Cdtr>");
@@ -866,7 +891,10 @@ class Iso20022Test {
     assertFile(2, message, 0, "ACSC", "--match");
     assertFile(
         1,
-        message.replace("IntrmyAgt1", "IntrmyAgt2").replace("InstdAgt", "IntrmyAgt1"),
+        message
+            .replace("IntrmyAgt2", "IntrmyAgt3")
+            .replace("IntrmyAgt1", "IntrmyAgt2")
+            .replace("InstdAgt", "IntrmyAgt1"),
         0,
         "ACSC");
   }
@@ -882,13 +910,19 @@ class Iso20022Test {
             "--id=1001",
             "--from=100",
             "--to=200",
-            "--amount=1",
+            "--amount=10",
             "--currency=EUR");
     assertThat(numbered.exitCode()).isZero();
-    String message = createMessage("pacs008", UUID.randomUUID());
+    UUID uetr = UUID.randomUUID();
+    String message = createMessage("pacs008", uetr);
     assertFile(1, message, 0, "ACSC");
 
     assertFile(2, addTransactionId(message, "1001"), 0, "ACSC", "--match");
+    String order =
+        createMessage("pacs004", uetr)
+            .replace("<OrgnlUETR>", "<OrgnlTxId>1001</OrgnlTxId><OrgnlUETR>");
+    assertFile(2, order, 0, "ACSC");
+    assertFile(2, order.replaceAll("<OrgnlUETR>.*", ""), 1, "PDNG RC01");
   }
 
   @Test

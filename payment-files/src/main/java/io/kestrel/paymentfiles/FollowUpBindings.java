@@ -122,7 +122,7 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
             requireNonNullElse(payment.alternateId(), payment.id()));
     Predicate<Directory> isRouteValid =
         directory -> !isRouted || followUp.route().payer().mayBeBank(directory, payerBankId);
-    if (!transactionKey.equals(payment.id()) && !transactionKey.equals(payment.alternateId())) {
+    if (!hasOwnKey(original, transactionKey)) {
       recordBinding(
           createBinding(deriveMarkerKey(followUp, transactionKey), payerBankId), isRouteValid);
     }
@@ -145,6 +145,11 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
   @Nullable Integer findPayerOfUnrecordedTxId(FollowUp followUp) {
     return findPayerBankId(
         deriveMarkerKey(followUp, requireNonNull(followUp.ids().findTransactionKey())));
+  }
+
+  static boolean hasOwnKey(TransferReceipt original, UUID key) {
+    Transfer payment = original.getTransfer();
+    return key.equals(payment.id()) || key.equals(payment.alternateId());
   }
 
   private static Transfer createBinding(UUID key, int payerBankId) {

@@ -140,14 +140,20 @@ record OriginalResolver(
     }
   }
 
-  /** No search by the {@code TxId} finds the payment of a bank that keys on UETRs alone. */
+  /**
+   * No search by the {@code TxId} finds the payment of a bank that keys on UETRs alone. If the
+   * entry of {@code current} has the {@code TxId}, a marker is for another payment of any bank.
+   */
   private void rejectPayerOfUnrecordedTxId(TransferReceipt current) {
     Integer bankId = bindings.findPayerOfUnrecordedTxId(followUp);
-    if (bankId != null && bankId != current.getEntry().getPayerBankId()) {
+    UUID transactionKey = requireNonNull(followUp.ids().findTransactionKey());
+    if (bankId != null
+        && (bankId != current.getEntry().getPayerBankId()
+            || FollowUpBindings.hasOwnKey(current, transactionKey))) {
       throw new RefusalException(
           State.UNRESOLVED,
           "RC01",
-          "an earlier transaction with this agent and OrgnlTxId was for a payment of bank %d; add the UETR or the position of the original, which is %d by the current directory"
+          "an earlier transaction with this agent and OrgnlTxId was for another payment, of bank %d; add the UETR or the position of the original, which is %d by the current directory"
               .formatted(bankId, current.getPosition()));
     }
   }

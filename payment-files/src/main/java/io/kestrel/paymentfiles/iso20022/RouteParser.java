@@ -35,16 +35,25 @@ public record RouteParser(MessageElement header, MessageElement transaction, Str
    */
   public List<MessageElement> listOnwardElements(Route.Side payee) {
     List<AgentId> payeeIds = payee.hasAgent() ? payee.agents().getFirst().ids() : List.of();
-    Stream<MessageElement> agents =
-        INTERMEDIARY_NAMES.stream()
-            .filter(name -> !name.equals(payee.getAgentElement()))
-            .flatMap(name -> Stream.ofNullable(transaction.findElement(name)))
-            .filter(agent -> Collections.disjoint(parseAgent(agent).ids(), payeeIds));
-    Stream<MessageElement> accounts =
-        Stream.concat(INTERMEDIARY_NAMES.stream(), Stream.of("CdtrAgt"))
-            .flatMap(name -> Stream.ofNullable(transaction.findElement(name + "Acct")))
-            .filter(account -> !StringUtils.isNumeric(account.getText("Id", "Othr", "Id")));
-    return Stream.concat(agents, accounts).toList();
+    List<MessageElement> elements = new ArrayList<>();
+    for (String name : INTERMEDIARY_NAMES) {
+      MessageElement agent = transaction.findElement(name);
+      if (agent != null
+          && !name.equals(payee.getAgentElement())
+          && Collections.disjoint(parseAgent(agent).ids(), payeeIds)) {
+        elements.add(agent);
+      }
+      Stream.ofNullable(transaction.findElement(name + "Acct")).forEach(elements::add);
+    }
+    Stream.ofNullable(transaction.findElement("CdtrAgtAcct")).forEach(elements::add);
+    if (payee.hasAccount()) {
+      // Only the first account can be the payee's in the ledger.
+      elements.stream()
+          .filter(element -> element.getName().endsWith("Acct"))
+          .findFirst()
+          .ifPresent(elements::remove);
+    }
+    return elements;
   }
 
   /** Reads a pacs.004, and returns the route of its original payment. */
