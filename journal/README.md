@@ -362,6 +362,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A resent return paid another bank if its first payer keys on UETRs alone](bugs/uetr-only-return-resend-pays-other-bank.md)
 - [A flush under a higher retention floor confirmed the whole history](bugs/flush-predates-lower-floor.md)
 - [`recover` voided archived entries after an old backup without a word](bugs/recover-voids-archive-beyond-backup.md)
+- [A learner that misses its cancellation is never released](bugs/absent-learner-never-released.md)
 
 ## Bugs found after release 0.3.0
 

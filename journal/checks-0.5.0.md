@@ -96,3 +96,6 @@ By reading, unless one says that it was seen.
 **Operators' tools**
 
 - After an earlier retirement, `status --wait` [can still time out](bugs/read-back-hides-other-waits.md) during an upgrade. The other leads [have verdicts](leads-archive.md).
+- A quarantined file of a diverged execution that still replays can extend a recovery, by unproved entries.
+- Disks that are passed without `snapshots/` give the check for a live old network only older voters.
+- Seen: after a recovery voids a bank's first move, `recover adopt` names a region in which it gets `WRONG_REGION`, until the move is repeated.

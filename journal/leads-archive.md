@@ -28,7 +28,7 @@ Independent, model-run tests suspected these in 0.4.0 and in the first fixes. Th
 | A write-once probe is trusted for 6 hours. | An upload without a version [repeats it](bugs/uploader-misses-suspended-versioning.md), and a failing upload is reported. |
 | The balance index is rebuilt slowly under CPU pressure. | That is its documented rate. |
 | `member remove` printed nothing for two minutes while all voters were incomplete. | Not reproduced on real processes, with one segment damaged on all six voters, before and after their restart. A voter's removal printed its progress within 6 s. A second removal of a retiring member is silent for one `--timeout`, and then fails with the cause. |
-| A learner that was down or paused during its cancellation is never released. | True on real processes, and kept; only the simulator delivers the cancellation after a pause. Peers no longer serve it, so it knows neither whether it has voted since, nor what its region has dropped. A release on the voters' word could leave keys unerased, or wipe a last copy. Adding and cancelling it again releases it: `DiskReadBackTest.learnerThatWasDownDuringItsCancellationIsReleasedAfterASecondOne`. |
+| The offline commands ignore a disk's partial files below the dropped size once an earlier segment is missing. | They then need the archive anyway, which has those segments. `recover` reads every local file first. |
 
 ## Open
 

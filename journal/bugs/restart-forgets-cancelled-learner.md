@@ -2,7 +2,7 @@
 
 **Found by** an independent, model-run reading of the [read-back before a release](release-without-disk-read-back.md), and confirmed in the simulator.
 
-**Symptom.** A learner was paused and then cancelled, and the voters restarted. One segment then had unnoticed damage on every voter that stored it. The learner resumed and reported that it could be switched off. A real learner [misses its cancellation](../leads-archive.md) during a pause; there the trigger is one that has executed it, and asks after the restart.
+**Symptom.** A learner was paused and then cancelled, and the voters restarted. One segment then had unnoticed damage on every voter that stored it. The learner resumed and reported that it could be switched off. A real learner [misses its cancellation](absent-learner-never-released.md) during a pause; there the trigger is one that has executed it, and asks after the restart.
 
 **Cause.** `DepartureTracker` kept a cancelled learner only in memory, and a voter confirmed its history at once to anyone of whose departure it had no record. A snapshot, a ninth cancellation, or an admission and its cancellation within one tick hid a departure in the same way.
 

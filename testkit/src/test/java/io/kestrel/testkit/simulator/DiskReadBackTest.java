@@ -17,6 +17,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only intact copy of a segment is on the disks that leave, and no read has noticed. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -122,19 +123,24 @@ class DiskReadBackTest extends ArchiveScenarioSteps {
     assertThat(isPausedLearnerReleasedByDamagedVoters(/* restartsVoters= */ true)).isFalse();
   }
 
-  @Test
-  void learnerThatIsCancelledDuringAPauseIsReleasedByIntactVotersThatRestarted() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void cancelledLearnerThatAsksAgainIsReleasedOnlyIfTheRestartedVotersAreIntact(boolean isDamaged) {
     startWithHistory(4);
     List<SimulatedReplica> voters = simulation.getVoters(FRANKFURT);
     SimulatedReplica learner = addWaitingLearner();
-    learner.setPaused(true);
     cancelLearner(learner);
+    learner.kill();
     voters.forEach(this::restartReplica);
     simulation.runFor(TIME_TO_VOTE);
+    if (isDamaged) {
+      voters.forEach(DiskReadBackTest::damageSegment);
+    }
 
-    learner.setPaused(false);
+    learner.start();
+    simulation.runFor(TIME_TO_VOTE.multipliedBy(2));
 
-    runUntil("the release", () -> canBeSwitchedOff(learner));
+    assertThat(canBeSwitchedOff(learner)).as("released").isEqualTo(!isDamaged);
   }
 
   @Test
@@ -192,21 +198,33 @@ class DiskReadBackTest extends ArchiveScenarioSteps {
     assertThat(getEventCount("disk_read_back_finished")).isEqualTo(readBackCount);
   }
 
-  /** Peers serve it nothing, so it cannot tell what its disk must hand over. */
+  @Test
+  @ExpectedToFail(
+      value = "Peers no longer serve it; see journal/bugs/absent-learner-never-released.md.",
+      withExceptions = AssertionError.class)
+  void learnerThatWasDownDuringItsCancellationIsReleased() {
+    assertThat(canBeSwitchedOff(cancelStoppedLearner())).isTrue();
+  }
+
   @Test
   void learnerThatWasDownDuringItsCancellationIsReleasedAfterASecondOne() {
+    SimulatedReplica learner = cancelStoppedLearner();
+
+    submitChange(new MemberOperation.AddMember(learner.getMember()));
+    cancelLearner(learner);
+
+    assertThat(canBeSwitchedOff(learner)).isTrue();
+  }
+
+  /** Returns the learner 20 s after its next start. */
+  private SimulatedReplica cancelStoppedLearner() {
     startWithHistory(4);
     SimulatedReplica learner = addWaitingLearner();
     learner.kill();
     cancelLearner(learner);
     learner.start();
     simulation.runFor(Duration.ofSeconds(20));
-    assertThat(canBeSwitchedOff(learner)).isFalse();
-
-    submitChange(new MemberOperation.AddMember(learner.getMember()));
-    cancelLearner(learner);
-
-    assertThat(canBeSwitchedOff(learner)).isTrue();
+    return learner;
   }
 
   private boolean isPausedLearnerReleasedByDamagedVoters(boolean restartsVoters) {
