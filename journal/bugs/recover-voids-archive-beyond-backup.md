@@ -6,8 +6,8 @@
 
 **Cause.** The evidence of later entries came only from the sources' own files.
 
-**Fix.** Each archive that a source names is asked whether it lists the segment of the first void position. If so, `prepare` stops, and names `recover extract`.
+**Fix.** Each archive that a source names is asked whether it lists the segment of the first void position. If so, `prepare` stops, and names `recover extract`. So it does if the store does not answer, unless the ledger ends at a disk with an intact log.
 
-**Cost.** Up to 10 s if a store hangs; such a store shows nothing. An object that a liar has added makes `prepare` ask for `--accept-loss`.
+**Cost.** Up to 10 s if a store hangs. A backup whose archive is lost, or an object that a liar has added, makes `prepare` ask for `--accept-loss`.
 
-**Test.** `ArchiveCommandTest.archivesToADirectory`, with a later object.
+**Test.** `ArchiveCommandTest.archivesToADirectory`, with a later object and with an unreachable store.

@@ -18,8 +18,10 @@ import io.kestrel.storage.entries.SegmentTasks;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -50,30 +52,29 @@ final class ArchivedEntries implements SurvivingEntries.Copy {
   }
 
   /**
-   * Returns the stores that list an object for {@code position}, which no snapshot need record.
-   * Omits those that do not respond.
+   * Returns whether each store lists an object for {@code position}, which no snapshot need record.
+   * The value is empty if the store has answered no source's credentials.
    */
-  List<ArchiveLocation> listLocationsWithPosition(long position) {
-    List<CompletableFuture<Optional<ArchiveLocation>>> listings =
-        references.stream()
-            .map(
-                reference ->
-                    CompletableFuture.supplyAsync(
-                            () -> findLocationWithPosition(reference, position),
-                            task -> Thread.ofPlatform().daemon().start(task))
-                        .orTimeout(LISTING_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                        .exceptionally(_ -> Optional.empty()))
-            .toList();
-    return listings.stream().flatMap(listing -> listing.join().stream()).distinct().toList();
-  }
-
-  private static Optional<ArchiveLocation> findLocationWithPosition(
-      Reference reference, long position) {
-    return Optional.of(reference.archive().location())
-        .filter(
-            location ->
-                new ArchiveScanner(reference.stores().openStore(location), SegmentLayout.DEFAULT)
-                    .listsPosition(position));
+  Map<ArchiveLocation, Optional<Boolean>> queryPosition(long position) {
+    Map<ArchiveLocation, CompletableFuture<Optional<Boolean>>> listings = new LinkedHashMap<>();
+    for (Reference reference : references) {
+      ArchiveLocation location = reference.archive().location();
+      listings.merge(
+          location,
+          CompletableFuture.supplyAsync(
+                  () ->
+                      Optional.of(
+                          new ArchiveScanner(
+                                  reference.stores().openStore(location), SegmentLayout.DEFAULT)
+                              .listsPosition(position)),
+                  task -> Thread.ofPlatform().daemon().start(task))
+              .orTimeout(LISTING_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+              .exceptionally(_ -> Optional.empty()),
+          (first, second) -> first.thenCombine(second, (one, other) -> one.or(() -> other)));
+    }
+    Map<ArchiveLocation, Optional<Boolean>> answers = new LinkedHashMap<>();
+    listings.forEach((location, listing) -> answers.put(location, listing.join()));
+    return answers;
   }
 
   @Override

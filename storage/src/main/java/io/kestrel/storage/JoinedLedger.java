@@ -19,6 +19,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -152,10 +154,13 @@ public record JoinedLedger(
     return selectNewestSource(sources).readSnapshot();
   }
 
-  /** Returns the responding archives that end after the head, and after every extracted source. */
-  public List<ArchiveLocation> listLongerArchives() {
+  /**
+   * Returns whether each archive ends after the head, and after every extracted source. The value
+   * is empty if its store does not answer.
+   */
+  public Map<ArchiveLocation, Optional<Boolean>> queryLaterArchivedEntries() {
     return openArchives(sources)
-        .listLocationsWithPosition(
+        .queryPosition(
             sources.stream()
                 .mapToLong(RecoverySource::readArchiveEnd)
                 .reduce(head.size(), Math::max));

@@ -21,7 +21,6 @@ import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.DecodeException;
-import io.kestrel.protocol.command.ArchiveLocation;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
@@ -286,11 +285,19 @@ final class PrefixProver {
         evidence.add(Inspection.describeDamagedLog(source.getName()));
       }
     }
-    for (ArchiveLocation location : requireNonNull(longest).listLongerArchives()) {
-      evidence.add(
-          "the archive at %s lists later entries; pass the output of 'kestrel recover extract' as a source"
-              .formatted(location));
-    }
+    JoinedLedger ledger = requireNonNull(longest);
+    ledger
+        .queryLaterArchivedEntries()
+        .forEach(
+            (location, answer) -> {
+              if (answer.orElse(!ledger.endsAtIntactLog())) {
+                evidence.add(
+                    "the archive at %s %s later entries; pass the output of 'kestrel recover extract' as a source"
+                        .formatted(
+                            location,
+                            answer.isPresent() ? "lists" : "does not answer, and may hold"));
+              }
+            });
     for (UncommittedEntries suffix : requireNonNull(longest).uncommitted()) {
       if (VoidEntries.hasClientEntry(suffix, size)) {
         evidence.add(

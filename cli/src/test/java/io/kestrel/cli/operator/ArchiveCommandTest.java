@@ -117,6 +117,7 @@ class ArchiveCommandTest {
       assertRecoverableWithoutReplay(network);
       assertLaterObjectIsEvidenceOfLoss(network, location);
       assertDamagedCopyIsSkipped(network);
+      assertUnreachableStoreMayHideEntries(network, backup);
     }
   }
 
@@ -169,6 +170,19 @@ class ArchiveCommandTest {
         .createObject("segment-16.later", ByteRangeSource.wrap(new byte[100]));
 
     assertThat(EmbeddedNetwork.runCommand(command)).contains(warning);
+  }
+
+  /** The directory is moved away, and no credentials of a bucket are beside the backup. */
+  private void assertUnreachableStoreMayHideEntries(BankNetwork network, Path backup)
+      throws IOException {
+    if (Files.exists(directory.resolve("archive"))) {
+      Files.move(directory.resolve("archive"), directory.resolve("moved-archive"));
+    }
+
+    assertThat(
+            EmbeddedNetwork.runCommand(
+                "recover", "inspect", "--genesis", network.getGenesisFile(), backup))
+        .contains("does not answer, and may hold later entries");
   }
 
   /** Returns a first segment that is consistent, but has another root. */
