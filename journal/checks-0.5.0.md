@@ -87,7 +87,7 @@ By reading, unless one says that it was seen.
 - A batch's binding hash counts typographic punctuation. Removing it from details may equate different names in GBK or Shift-JIS.
 - Seen: each repetition of a large pacs.004 redoes the earlier pages, so 16,000 returns needed seven attempts. Each first follow-up by `TxId` alone searches all banks.
 - Seen: 3,000 reservations of a pacs.008 took 4.6 s against 1.8 s, because each makes a read. A camt.054 of 3,000 commits took 30 s against 10 s for the feed.
-- Seen once each, on shared cores, and not traced: `ReadAfterRestartTest` failed in its set-up, and a gateway's camt.054 was empty after 30 s in `Iso20022Test.returnsOncePerReturnId`. Each passed in its next run.
+- Seen once each, on shared cores, and not traced: `ReadAfterRestartTest` failed in its set-up, and a gateway's camt.054 was empty after 30 s in `Iso20022Test.returnsOncePerReturnId`. Each passed in its next run. A reading of the feed's timeouts, pages and retention found no way to drop a credit, and on three cores the first test passed in one further run and the second in six.
 
 **Ordering**
 

@@ -25,4 +25,7 @@ A marker without a receipt first made its payment unknown, as an independent, mo
 | unless it has a UUID's version and variant | It stops programs whose IDs are hashes, and misses a `TxId` that is a UUID. |
 | if a payment without a marker has its accounts and amount | The ledger has no index by content, so each machine would need one of the bank's whole history. A JSON call's entry equals any other payment, so it would hold such a program's recurring amounts. Only the entries of 0.4.0's messages can be told apart. |
 
+**A failed attempt.** The SDK cannot tell from its hash whether a `TxId` is hexadecimal, so a prototype submitted a marker of that hash beside every such payment. The expected failure passed.
+But 100 payments made 200 permanent entries, and of 200 concurrent payments, which the client's limit allowed, only 100 were saved. That would halve the capacity of every SDK program with this policy, whatever its `TxId`s are, and would not cover 0.4.0. It was not kept.
+
 **Test.** `UetrOnlyResendTest.doesNotPayAHexadecimalTxIdAgainAsTransferId`, `Iso20022Test.findsAHexadecimalTxIdThatTheFourthReleasePaidAsAnId`, `HistoryLinkerTest`, and `PaymentIdentityTest.paysAHexadecimalTxIdOnceInEitherOrder`, `findsAnAlternateIdWithoutItsHyphens` and `answersNothingByTxIdForABankThatKeysOnUetrs`, in the gateway's tests.

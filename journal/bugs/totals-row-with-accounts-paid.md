@@ -17,7 +17,7 @@ A subtotal of three or more rows counts however round it is. So does a last row 
 
 An independent, model-run test of that fix paid a `Subtotal` above each group, and a `Total` at both ends. A labelled row with the sum of the rows directly below it now counts too. For these rules the label must fill its cell, apart from the currency: a first version refused equal payments to Soma Das.
 A further such test paid `Total Sales` above a group, and `Bob Total` below one. A label among other words now counts with the sum of two or more adjacent rows. That test also got an error for a cell `Soma` above a row of an equal amount, which stays.
-Another such test paid `Alice Total` below each single row, and with them `Grand Total`, whose sum they had doubled. A label now also counts if it extends the cell of an adjacent row with an equal amount, and if the labelled rows add up to the others or to twice those.
+Another such test paid `Alice Total` below each single row, and with them `Grand Total`, whose sum they had doubled. A label now also counts if it extends the cell of an adjacent row with an equal amount, if it has the sum of the unlabelled rows above, and if the labelled rows add up to the others or to twice those.
 A first version of that rule missed `Total for Alice`, and stopped equal salaries that both had the memo `Salary total`, as a further such test showed.
 
 **Cost.** A payment that resembles a total needs `--control-total`, as the third row of 5, 5 and 10 does.

@@ -234,8 +234,14 @@ final class TotalsDetector {
     }
     previousPayment = payment;
     if (payment.containsLabel()) {
-      labelledSumsByCurrency.put(
-          currency, labelledSumsByCurrency.getOrDefault(currency, Sum.EMPTY).addPayment(payment));
+      Sum labelledSum = labelledSumsByCurrency.getOrDefault(currency, Sum.EMPTY);
+      boolean isGrandTotal =
+          currencySum.rowCount - labelledSum.rowCount > 1
+              && amount.compareTo(currencySum.total.subtract(labelledSum.total)) == 0;
+      if (groupTotal == null && isGrandTotal) {
+        groupTotal = payment;
+      }
+      labelledSumsByCurrency.put(currency, labelledSum.addPayment(payment));
     }
     return verdict;
   }

@@ -320,6 +320,8 @@ class CsvReaderTest {
             + " Bo,1,3,7,EUR/",
         "name,from,to,amount,currency/Soma Das,1,3,50,EUR/Total (Soma"
             + " Das),1,3,50,EUR/Bo,1,3,7,EUR/Total (Bo),1,3,7,EUR/",
+        "name,from,to,amount,currency/Al,1,3,125,EUR/Total IT,1,3,125,EUR/Bo,1,3,73,EUR/Total"
+            + " HR,1,3,73,EUR/Cy,1,3,9,EUR/Grand Total,1,3,207,EUR/",
         "from,to,amount,currency/1,3,10,EUR/1,3,10,EUR/1,3,10,EUR/1,3,30,EUR/",
         "name,from,to,amount,currency/Al,1,3,5,EUR/Bo,1,3,5,EUR/Cy,1,3,5,EUR/Razem,1,3,15,EUR/Di,1,3,5,EUR/",
         "name,from,to,amount,currency/Al,1,3,51,EUR/Bo,1,3,62,EUR/Cy,1,3,73,EUR/Razem,1,3,135,EUR/",
