@@ -1,4 +1,4 @@
-# A numbered payment blocked the payee's match of an equal `TxId`
+# A numbered payment blocked the payee's match of an equal `TxId` (open)
 
 **Found by** an independent, model-run test of the clients.
 
@@ -6,8 +6,9 @@
 
 **Cause.** A name or number also records the key of that `TxId`, and sets no key policy. The [earlier fix](reused-txid-blocks-payee.md) ignored only payments of old releases.
 
-**Fix.** If the UETR's payment has no alternate ID, an earlier payment under a name or number is ignored too.
+**Attempt.** An earlier payment under a name or number was ignored too, if the UETR's payment has no alternate ID. The match and the return then succeeded, but one `RtrId` could return both payments.
+Two further such tests showed that: a marker closed one order of the two messages, and left the other order and the payer's other BIC. The attempt was undone, since a double payment is worse than `AM05`.
 
-**Cost.** The payee does not know the payer's key policy, so that also applies to another bank's payment by UETR alone.
+**What remains.** The payee must omit the `TxId`, and name the UETR alone. If it then repeats that return by the `TxId` alone, it names the numbered payment, and returns that too. No entry links the UETR to that `TxId`.
 
-**Test.** `Iso20022Test.earlierNumberedPaymentBlocksNoMatchOfAnEqualTxId`.
+**Test.** In `Iso20022Test`, `earlierNumberedPaymentBlocksNoMatchOfAnEqualTxId` and `returnByUetrIsNotRepeatedForANumberedPaymentWithItsTxId` are expected to fail. `returnOfANumberedPaymentIsNotRepeatedForAnAddedUetr` holds the case that the attempt broke.

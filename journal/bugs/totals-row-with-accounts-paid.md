@@ -20,7 +20,7 @@ A further such test paid `Total Sales` above a group, and `Bob Total` below one.
 Another such test paid `Alice Total` below each single row, and with them `Grand Total`, whose sum they had doubled. A label now also counts if it extends the cell of an adjacent row with an equal amount, if it has the sum of the unlabelled rows above, and if the labelled rows add up to the others or to twice those.
 A first version of that rule missed `Total for Alice`, and stopped equal salaries that both had the memo `Salary total`, as a further such test showed.
 
-**Cost.** A payment that resembles a total needs `--control-total`, as the third row of 5, 5 and 10 does.
+**Cost.** A payment that resembles a total needs `--control-total`, as the third row of 5, 5 and 10 does. So do three equal salaries of which two go to Soma Das and Suma Rao, as an independent, model-run test showed.
 
 **What remains.** Under an unknown label, in a row with the shape of the others, two totals are still paid. One is the third of three amounts in the ratio 1:2:3: a payroll of 100, 200 and 300 differs from it only in a name, and the reproducer of [a cancelled row](cancelled-batch-row-paid.md) pays exactly that file.
 Two equal amounts are payments for the same reason. Several totals under unknown labels can hide each other, since a missed one spoils the sum for the next.

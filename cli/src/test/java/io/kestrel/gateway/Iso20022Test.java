@@ -822,9 +822,14 @@ class Iso20022Test {
 
   @Test
   void returnOfAnUnrecordedTxIdPaysNoOtherBankAfterTheBicMoves() throws IOException {
-    String resend = returnAndMoveBic("UNRECORDED", "UOUO", /* statesTransactionId= */ true);
+    UUID laterUetr = UUID.randomUUID();
+    String resend =
+        returnAndMoveBic("UNRECORDED", "UOUO", laterUetr, /* statesTransactionId= */ true);
 
     assertFile(2, resend, 1, "PDNG RC01");
+
+    String uetrElement = "<OrgnlUETR>" + laterUetr + "</OrgnlUETR>";
+    assertFile(2, resend.replace("</OrgnlTxId>", "</OrgnlTxId>" + uetrElement), 0, "ACSC");
   }
 
   /** A first return without the TxId leaves no marker, like every return of release 0.4.0. */
@@ -833,7 +838,8 @@ class Iso20022Test {
       value = "No entry has the TxId of the first original.",
       withExceptions = AssertionError.class)
   void unmarkedReturnOfAnUnrecordedTxIdPaysNoOtherBankAfterTheBicMoves() throws IOException {
-    String resend = returnAndMoveBic("UNMARKED", "UNUN", /* statesTransactionId= */ false);
+    String resend =
+        returnAndMoveBic("UNMARKED", "UNUN", UUID.randomUUID(), /* statesTransactionId= */ false);
 
     assertFile(2, resend, 1, "PDNG RC01");
   }
@@ -843,7 +849,8 @@ class Iso20022Test {
    * return, bank 1 gets the BIC, and pays under that TxId. Returns the resend by the TxId alone.
    */
   private String returnAndMoveBic(
-      String transactionId, String bankCode, boolean statesTransactionId) throws IOException {
+      String transactionId, String bankCode, UUID laterUetr, boolean statesTransactionId)
+      throws IOException {
     network.executeCommand(List.of(createEntry(4, bankCode + "DEF0", 400L)));
     UUID uetr = UUID.randomUUID();
     assertFile(4, createMessage("pacs008", uetr).replace("AAAA", bankCode), 0, "ACSC");
@@ -858,7 +865,7 @@ class Iso20022Test {
         List.of(
             createEntry(4, bankCode + "DEF1", 400L),
             createEntry(1, "AAAADEF0 USABA:011104238 " + bankCode + "DEF0", 100L, 101L)));
-    String payment = addTransactionId(createMessage("pacs008", UUID.randomUUID()), transactionId);
+    String payment = addTransactionId(createMessage("pacs008", laterUetr), transactionId);
     assertFile(1, payment.replace("AAAA", bankCode), 0, "ACSC");
     return order.replaceAll("<OrgnlUETR>.*", element);
   }
@@ -899,30 +906,53 @@ class Iso20022Test {
         "ACSC");
   }
 
-  /** The UETR's entry lacks the TxId, as that of a bank that keys on UETRs alone does. */
   @Test
+  @ExpectedToFail(
+      value = "See journal/bugs/numbered-payment-blocks-payee.md.",
+      withExceptions = AssertionError.class)
   void earlierNumberedPaymentBlocksNoMatchOfAnEqualTxId() throws IOException {
+    String message = createMessage("pacs008", payByNumberAndByUetr("1001"));
+
+    assertFile(2, addTransactionId(message, "1001"), 0, "ACSC", "--match");
+  }
+
+  @Test
+  void returnOfANumberedPaymentIsNotRepeatedForAnAddedUetr() throws IOException {
+    String order =
+        createMessage("pacs004", payByNumberAndByUetr("1002"))
+            .replace("<OrgnlUETR>", "<OrgnlTxId>1002</OrgnlTxId><OrgnlUETR>");
+    assertFile(2, order.replaceAll("<OrgnlUETR>.*", ""), 0, "ACSC");
+
+    assertFile(2, order, 1, "RJCT AM05");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "See journal/bugs/numbered-payment-blocks-payee.md.",
+      withExceptions = AssertionError.class)
+  void returnByUetrIsNotRepeatedForANumberedPaymentWithItsTxId() throws IOException {
+    String order = createMessage("pacs004", payByNumberAndByUetr("1003"));
+    assertFile(2, order, 0, "ACSC");
+
+    assertFile(2, order.replaceAll("<OrgnlUETR>.*", "<OrgnlTxId>1003</OrgnlTxId>"), 1, "PDNG RC01");
+  }
+
+  /** Returns the UETR. Its entry lacks the TxId, as that of a bank that keys on UETRs does. */
+  private UUID payByNumberAndByUetr(String number) throws IOException {
     CommandResult numbered =
         network.runAsBank(
             1,
             "transfer",
             "submit",
-            "--id=1001",
+            "--id=" + number,
             "--from=100",
             "--to=200",
             "--amount=10",
             "--currency=EUR");
     assertThat(numbered.exitCode()).isZero();
     UUID uetr = UUID.randomUUID();
-    String message = createMessage("pacs008", uetr);
-    assertFile(1, message, 0, "ACSC");
-
-    assertFile(2, addTransactionId(message, "1001"), 0, "ACSC", "--match");
-    String order =
-        createMessage("pacs004", uetr)
-            .replace("<OrgnlUETR>", "<OrgnlTxId>1001</OrgnlTxId><OrgnlUETR>");
-    assertFile(2, order, 0, "ACSC");
-    assertFile(2, order.replaceAll("<OrgnlUETR>.*", ""), 1, "PDNG RC01");
+    assertFile(1, createMessage("pacs008", uetr), 0, "ACSC");
+    return uetr;
   }
 
   @Test

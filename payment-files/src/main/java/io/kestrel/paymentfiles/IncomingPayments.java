@@ -123,17 +123,14 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
   }
 
   /**
-   * A bank that keys on UETRs alone may reuse a TxId that a release before 0.4.0 has paid, or that
-   * was the name or number of a payment. Such a release also paid several UETRs with one TxId, in
-   * any order.
+   * A bank that keys on UETRs alone may reuse a TxId that a release before 0.4.0 has paid. Such a
+   * release also paid several UETRs with one TxId, in any order.
    */
   private static boolean isReusedTxId(TransferReceipt uetrPayment, TransferReceipt txIdPayment) {
-    Transfer other = txIdPayment.getTransfer();
     return uetrPayment.getTransfer().alternateId() == null
         && (txIdPayment.getPosition() < uetrPayment.getPosition()
             || LegacyReferences.mayBeDerived(uetrPayment.getTransfer()))
-        && (LegacyReferences.mayBeDerived(other)
-            || (other.hasDerivedId() && other.alternateId() != null));
+        && LegacyReferences.mayBeDerived(txIdPayment.getTransfer());
   }
 
   /**
