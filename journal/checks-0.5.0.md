@@ -3,7 +3,26 @@
 Each fixed or open bug has its file in [bugs/](bugs). This page has what is left to check. The verdicts on earlier leads are in these files:
 [payments](leads-payments.md), [clients](leads-clients.md), [ordering](leads-ordering.md), [stalls](leads-stalls.md), [archive](leads-archive.md) and [recovery](leads-recovery.md).
 
-## Runs
+## The last runs
+
+These ran on their own cores of one machine, beside other tests. The machine was never wholly idle.
+
+| check | result |
+| --- | --- |
+| All 26 files of `workloads/faults/` on `bbac8885`, on 8 cores | No violation, each at its first attempt. |
+| Three of them on `caf372df`, on 2 cores | **Each failed.** `overlapping-drains` had 2 violations, the first a stall of 17 s, and `late-return` 3, the first of 30 s. In `votes-and-term-changes`, two voters of one region lost their disks before either had recovered, with 29 violations. |
+| `lost-disks.toml` on 3 cores | **One stall of 15.9 s** on `bbac8885`, while the host withheld about a quarter of the CPU time. When it withheld none, `73c55553` and 0.4.0 both passed, side by side. |
+| Six scripts for accidents of operation, on `caf372df` | All passed. |
+| The outside checker of clients' records, on `bbac8885` | The plan of bank moves passed. Seed 4101 **failed** the deadline for refusing five commits and rejections while every replica was paused. Its driver had timed a read and a commit as one call; it now uses `submitAfterReads`, and the check is unchanged. |
+| The same checker in an independent, model-run test, with partitions, liars, clock steps and 0.4.0 | No loss or wrong answer. It found [one regression](bugs/voter-without-readings.md). Several runs missed deadlines on saturated cores. |
+| An upgrade of 12 replicas of 0.4.0 under load, with two archives, reservations, groups and a moved bank, then a backup, a restore and a recovery | All 1,120,900 stored receipts matched the ledger. |
+| The command lines of 0.1.0 to 0.4.0, and the TypeScript clients of 0.2.0 to 0.4.0, under rules 5 | They work. No unchanged SDK program of 0.4.0 was run. |
+| A final ID run of 134 million entries, with a returning region, an empty disk and restarts | No violation of safety. Half of the replicas finished the run. Three stalls of 14 to 18 s on starved cores had no control. |
+| Campaigns before the last fixes of the replicas | 5,600 seeds of `mixed`, `archive` and `combined`. Seven of `archive` failed, and showed [a slow repair](bugs/slow-store-repairs-slowly.md) and [a missing flush](bugs/flush-predates-lower-floor.md). |
+
+Each of seven independent, model-run tests found a new bug, the last one a double payment that a fix had caused. [That fix is undone](bugs/numbered-payment-blocks-payee.md), and no independent test followed. **More bugs are likely, above all in follow-ups by `TxId` and in CSV totals.**
+
+## Earlier runs
 
 Most runs shared a saturated machine, so they say nothing about deadlines.
 
@@ -45,20 +64,20 @@ The median CPU time is 2% higher, within 0.4.0's range. Only the third pair comp
 
 ## Not started
 
-- Campaigns of thousands of seeds.
-- `workloads/faults/` in CI, and with `workloads/failures/` on an idle machine and on two cores.
-- The deadlines under a second. The fixes of stalls ran only in the simulator.
-- Final ID runs on real processes, and a state file on real NFS.
+- `workloads/faults/` in CI, and `workloads/failures/`, which needs an idle machine.
+- The deadlines under a second.
+- A joiner that fetches a final ID run, a final run in an archive, and a state file on real NFS, on real processes.
 - The test that runs every operation through faults covers only the Java SDK.
 
 ## Changed tests
 
-[Restored tests](restored-tests.md) have their own page. Independent, model-run reviews compared every other changed test with its earlier form, by reading, and accepted each. They noted:
+[Restored tests](restored-tests.md) have their own page. Independent, model-run reviews compared the other changed tests with their earlier forms, by reading. They noted:
 
 - Three cases of `RefusalTest` and `ResubmissionTest` allow a refusal 0.4 ms instead of none, since the promised look-up needs one round trip.
 - The workload runner dates a partition's outage up to about 1 s later, so it checks P6 that much more leniently there.
 - `EntryStoreTest` detects the mutant that trusts a failed sync. No campaign has to.
 - `ArchiveTest`'s idle client checks less of the error's text.
+- `DamagedSourceRecoveryTest`'s new case of a gap depended on how payments form requests. It now omits the backup, and bounds the proved size. The review judged that weaker than its first form.
 - `CsvReaderTest` expects three files with an exact sum to be rejected, which it had accepted.
 
 ## Changed promises
@@ -74,7 +93,7 @@ The review found these narrower than in 0.4.0, although the earlier sentence was
 
 It judged P7's former wording, without "after every batch", to be mistaken.
 
-Five open bugs have a costly fix, not an impossible one: the hexadecimal reference's conflict, the payments of a mixed request, small heaps, a hexadecimal `TxId` that this release's SDK pays, and the failed pacs.002 of 0.4.0. None of those fixes was built.
+Four open bugs have a costly fix, not an impossible one: the hexadecimal reference's conflict, the payments of a mixed request, small heaps, and a hexadecimal `TxId` that this release's SDK pays. Only [the last](bugs/hexadecimal-txid-paid-twice.md) was tried.
 
 ## Leads
 
@@ -84,6 +103,8 @@ By reading, unless one says that it was seen.
 
 - A match may be `ACSC` for a second UETR of one `TxId`, whose submission was a conflict. It gives the first payment's position.
 - Under `--uetr-only`, a refused marker of a hexadecimal `TxId` may refuse its payment without a look-up.
+- Seen: a conflicting `transfer_id` makes the look-up of an equal, paid `TxId` answer 409, and an intermediary's BIC with `XXX` conflicts with the same one without it.
+- Each reservation's read for a camt page has its own timeout.
 - A batch's binding hash counts typographic punctuation. Removing it from details may equate different names in GBK or Shift-JIS.
 - Seen: each repetition of a large pacs.004 redoes the earlier pages, so 16,000 returns needed seven attempts. Each first follow-up by `TxId` alone searches all banks.
 - Seen: 3,000 reservations of a pacs.008 took 4.6 s against 1.8 s, because each makes a read. A camt.054 of 3,000 commits took 30 s against 10 s for the feed.
@@ -92,10 +113,15 @@ By reading, unless one says that it was seen.
 **Ordering**
 
 - Seen once, on starved cores: a region had no receipt for 28 s after a restart of all its voters, beside a liar elsewhere and with a third region down. In 72 simulations of that, with each kind of liar, it took at most 4.3 s, or 7 s with pauses of up to 300 ms on every replica.
+- Seen once: with one voter down and one cut off from other regions, two stalls of 3 s followed a third's restart, and one timely reservation failed. Three more restarts did not repeat it.
+- Seen once, on shared cores: a region refused 12 submissions while another restarted.
+- Seen: the merge of a final ID run took 17 minutes on shared cores, and seemed to start over after a restart.
 
 **Operators' tools**
 
 - After an earlier retirement, `status --wait` [can still time out](bugs/read-back-hides-other-waits.md) during an upgrade. The other leads [have verdicts](leads-archive.md).
 - A quarantined file of a diverged execution that still replays can extend a recovery, by unproved entries.
 - Disks that are passed without `snapshots/` give the check for a live old network only older voters.
-- Seen: after a recovery voids a bank's first move, `recover adopt` names a region in which it gets `WRONG_REGION`, until the move is repeated.
+- `recover prepare` asks an archive only for the first void segment, so a store that lacks it hides later ones.
+- Seen: setting an archive again does not end the backfill of `archive disable`.
+- A coordinator whose clock is over a minute slow may block the release of a cancelled learner.

@@ -11,4 +11,4 @@ A pacs.002 with a new `MsgId` has neither, and still gets the conflict. It equal
 
 **Cost.** Further reads for a refused transaction with a position.
 
-**Test.** `Iso20022Test.resendKeepsItsOutcomeAfterTheLedgerReachesItsForeignReference`.
+**Test.** `Iso20022Test.resendKeepsItsOutcomeAfterTheLedgerReachesItsForeignReference`. `answerWithANewMsgIdKeepsItsOutcomeAfterTheLedgerReachesItsForeignReference` is the expected failure for what remains.

@@ -739,18 +739,41 @@ class Iso20022Test {
             .replace(
                 "</OrgnlUETR>", "</OrgnlUETR><OrgnlClrSysRef>" + reference + "</OrgnlClrSysRef>");
     assertFile(2, order, 0, "ACSC");
-    Path file =
-        Files.writeString(
-            directory.resolve("credits.csv"),
-            IntStream.range(0, 40)
-                .mapToObj(index -> "CREDIT-" + index + ",100,200,0.01,EUR\n")
-                .collect(Collectors.joining("", "id,from,to,amount,currency\n", "")));
-    assertThat(network.runAsBank(1, "transfer", "submit", "--file=" + file).exitCode()).isZero();
+    payFortyCredits("CREDIT-");
 
     assertThat(assertFile(2, order, 0, "ACSC")).contains("already_settled");
     // No binding has this key, as for a return of release 0.4.0.
     assertFile(2, order.replace(">" + reference + "<", ">" + (reference + 1) + "<"), 0, "ACSC");
     assertFile(2, order.replace("RETURN-1", "RETURN-2"), 1, "RJCT AM05");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "See journal/bugs/foreign-reference-rejects-paid-return.md.",
+      withExceptions = AssertionError.class)
+  void answerWithANewMsgIdKeepsItsOutcomeAfterTheLedgerReachesItsForeignReference()
+      throws IOException {
+    UUID uetr = UUID.randomUUID();
+    String report = assertFile(1, createMessage("pacs008", uetr), 0, "ACSP", "--reserve-for=1h");
+    long reference = Long.parseLong(listValues(report, "ClrSysRef").getFirst()) + 20;
+    String answer =
+        createMessage("pacs002", uetr)
+            .replaceAll("<OrgnlTxId>.*", "<OrgnlUETR>" + uetr + "</OrgnlUETR>")
+            .replace("</TxSts>", "</TxSts><ClrSysRef>" + reference + "</ClrSysRef>");
+    assertFile(2, answer, 0, "ACSC");
+    payFortyCredits("LATER-CREDIT-");
+
+    assertFile(2, answer.replaceAll("<MsgId>.*", "<MsgId>RESENT-ANSWER</MsgId>"), 0, "ACSC");
+  }
+
+  private void payFortyCredits(String idPrefix) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve(idPrefix + "credits.csv"),
+            IntStream.range(0, 40)
+                .mapToObj(index -> idPrefix + index + ",100,200,0.01,EUR\n")
+                .collect(Collectors.joining("", "id,from,to,amount,currency\n", "")));
+    assertThat(network.runAsBank(1, "transfer", "submit", "--file=" + file).exitCode()).isZero();
   }
 
   /** The dates of the two time zones differ at every time of the day. */
