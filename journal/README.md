@@ -364,6 +364,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [`recover` voided archived entries after an old backup without a word](bugs/recover-voids-archive-beyond-backup.md)
 - [A learner that misses its cancellation is never released](bugs/absent-learner-never-released.md)
 - [After a void move, `recover adopt` names a region in which the bank cannot pay](bugs/void-move-names-wrong-region.md)
+- [Three seeds of the campaigns fail](bugs/three-failing-seeds.md)
 
 ## Bugs found after release 0.3.0
 

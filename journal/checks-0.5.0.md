@@ -19,6 +19,10 @@ These ran on their own cores of one machine, beside other tests. The machine was
 | The command lines of 0.1.0 to 0.4.0, and the TypeScript clients of 0.2.0 to 0.4.0, under rules 5 | They work. No unchanged SDK program of 0.4.0 was run. |
 | A final ID run of 134 million entries, with a returning region, an empty disk and restarts | No violation of safety. Half of the replicas finished the run. Three stalls of 14 to 18 s on starved cores had no control. |
 | Campaigns before the last fixes of the replicas | 5,600 seeds of `mixed`, `archive` and `combined`. Seven of `archive` failed, and showed [a slow repair](bugs/slow-store-repairs-slowly.md) and [a missing flush](bugs/flush-predates-lower-floor.md). |
+| Campaigns on the replicas' final code | 3,600 seeds each of `mixed` and `archive`, and 3,200 of `combined`. [**Three failed.**](bugs/three-failing-seeds.md) |
+| The outside checker on the final code, `4932300e`, with all kinds of traffic | Seeds 4111 to 4113, with 120 s of faults each, and the plan of bank moves passed at their first attempt. |
+| Reproducers | All 14 of lost data passed on `916cedfe`, and 21 of earlier payment bugs. All 38 of payments passed on `ecb2cefb`, and all 13 of the operators' tools on `67337661`. On the final code, 23 of the clients and of earlier losses passed, and the replicas of one did not start, for an unknown reason; its second attempt passed. The others did not run again. |
+| `.ci/run` in a fresh clone | It passed on `916cedfe`, once the sources were formatted. On the final code, it passed the linters, the TypeScript tests and every module before `cli`. The demo and the tests of `cli` that the later changes touch passed in separate runs. |
 
 Each of seven independent, model-run tests found a new bug, the last one a double payment that a fix had caused. [That fix is undone](bugs/numbered-payment-blocks-payee.md), and no independent test followed. **More bugs are likely, above all in follow-ups by `TxId` and in CSV totals.**
 
@@ -51,15 +55,17 @@ Most runs shared a saturated machine, so they say nothing about deadlines.
 [Three alternating pairs](where-time-goes.md) of `peak.toml` compared 0.4.0 with `0c56edde`. The worst p99 was 813 to 1,049 ms against 783 to 1,057, and the replicas' CPU time 2,534 to 2,627 s against 2,562 to 2,666.
 Three earlier pairs on a contended host had 2,324 to 2,645 s against 2,280 to 2,687.
 
-Three pairs on 32 cores compared 0.4.0 with `bf16f96c`, which has all fixes but one correction of a status query. No run had a refusal or a violation.
+Three pairs on `bf16f96c` had 2,571 to 2,624 s against 2,511 to 2,676.
+
+Three pairs on 32 cores compared 0.4.0 with the final code, `4932300e`. No run had a refusal or a violation.
 
 | pair | worst p99 in ms, 0.4.0 | now | replicas' CPU time in s, 0.4.0 | now | seconds that the host withheld, 0.4.0 | now |
 | --- | --- | --- | --- | --- | --- | --- |
-| 1 | 1,389 | 1,292 | 2,676 | 2,611 | 78 | 14 |
-| 2 | 1,597 | 1,331 | 2,511 | 2,624 | 99 | 8 |
-| 3 | 1,000 | 961 | 2,549 | 2,571 | 3 | 2 |
+| 1 | 1,077 | 1,020 | 2,843 | 2,772 | 88 | 14 |
+| 2 | 1,409 | 1,517 | 2,773 | 2,810 | 51 | 22 |
+| 3 | 1,266 | 1,489 | 2,751 | 2,743 | 6 | 2 |
 
-The median CPU time is 2% higher, within 0.4.0's range. Only the third pair compares latencies fairly.
+The median CPU time is equal. The median p99 is 18% higher, and above 0.4.0's range; the ranges overlap, and in the pairs on `bf16f96c` it was 7% lower. Three pairs do not settle that.
 `peak.toml` has no reservations or archives, so **the checks of deadlines, the polls of other regions' clocks and the scrub of ID runs were not timed.**
 
 ## Not started
