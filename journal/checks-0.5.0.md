@@ -21,8 +21,8 @@ These ran on their own cores of one machine, beside other tests. The machine was
 | Campaigns before the last fixes of the replicas | 5,600 seeds of `mixed`, `archive` and `combined`. Seven of `archive` failed, and showed [a slow repair](bugs/slow-store-repairs-slowly.md) and [a missing flush](bugs/flush-predates-lower-floor.md). |
 | Campaigns on the replicas' final code | 3,600 seeds each of `mixed` and `archive`, and 3,200 of `combined`. [**Three failed.**](bugs/three-failing-seeds.md) |
 | The outside checker on the final code, `4932300e`, with all kinds of traffic | Seeds 4111 to 4113, with 120 s of faults each, and the plan of bank moves passed at their first attempt. |
-| Reproducers | All 14 of lost data passed on `916cedfe`, and 21 of earlier payment bugs. All 38 of payments passed on `ecb2cefb`, and all 13 of the operators' tools on `67337661`. On the final code, 23 of the clients and of earlier losses passed, and the replicas of one did not start, for an unknown reason; its second attempt passed. The others did not run again. |
-| `.ci/run` in a fresh clone | It passed on `916cedfe`, once the sources were formatted. On the final code, it passed the linters, the TypeScript tests and every module before `cli`. The demo and the tests of `cli` that the later changes touch passed in separate runs. |
+| Reproducers | All 14 of lost data passed on `916cedfe`, and 21 of earlier payment bugs. All 38 of payments passed on `ecb2cefb`, and all 13 of the operators' tools on `67337661`. On the final code, 41 of the clients and of earlier losses passed, and the replicas of one did not start, for an unknown reason; its second attempt passed. The others did not run again. |
+| `.ci/run` in a fresh clone | It passed on `916cedfe`, once the sources were formatted. It passed on the final code, `4932300e`, with another loopback address for its S3 server. Only the three expected failures of seeds and these pages came later. |
 
 Each of seven independent, model-run tests found a new bug, the last one a double payment that a fix had caused. [That fix is undone](bugs/numbered-payment-blocks-payee.md), and no independent test followed. **More bugs are likely, above all in follow-ups by `TxId` and in CSV totals.**
 
