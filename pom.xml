@@ -6,7 +6,7 @@
 
   <groupId>io.kestrel</groupId>
   <artifactId>kestrel</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <description>A Byzantine fault-tolerant payments ledger.</description>
 

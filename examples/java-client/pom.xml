@@ -26,7 +26,7 @@
     <dependency>
       <groupId>io.kestrel</groupId>
       <artifactId>kestrel-client</artifactId>
-      <version>0.5.0</version>
+      <version>0.6.0</version>
     </dependency>
   </dependencies>
 
