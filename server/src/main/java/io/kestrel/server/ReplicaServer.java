@@ -9,6 +9,8 @@ import io.kestrel.core.replica.ReplicaStatus;
 import io.kestrel.core.runtime.AddressProber;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ReplicaSettings;
+import io.kestrel.core.stage.StageId;
+import io.kestrel.core.stage.StageRuntime;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.KeyFiles;
@@ -41,6 +43,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +93,11 @@ public final class ReplicaServer implements AutoCloseable {
         CompletableFuture.supplyAsync(
             () ->
                 FileStorage.open(
-                    configuration.dataDirectory(), hooks::decorateDirectory, thread, thread::fail),
+                    configuration.dataDirectory(),
+                    hooks::decorateDirectory,
+                    thread,
+                    thread,
+                    thread::fail),
             task -> Thread.ofPlatform().name("storage-open").start(task));
     TlsContexts tls;
     FileStorage files;
@@ -107,12 +114,29 @@ public final class ReplicaServer implements AutoCloseable {
     ListenAddresses.bindAdvertised(
         "peer_listen_address", configuration.peerListenAddress(), log, network::bind);
     storage = callOnReplicaThread(() -> hooks.decorateStorage(files.getStorage()));
+    StageRuntime runtime =
+        callOnReplicaThread(() -> hooks.decorateStage(new StageRuntime(thread, workers, thread)));
     Environment environment =
-        new Environment(thread, workers, network, new SecureRandom(), Ed25519.INSTANCE, log);
+        new Environment(
+            runtime.scheduler(),
+            runtime.workers(),
+            network,
+            new SecureRandom(),
+            Ed25519.INSTANCE,
+            log);
     AddressProber prober = new TlsAddressProber(loops, thread, tls, log);
     replica =
         callOnReplicaThread(
-            () -> startReplica(genesis, identityKey, settings, environment, prober, hooks, repair));
+            () ->
+                startReplica(
+                    genesis,
+                    identityKey,
+                    settings,
+                    environment,
+                    _ -> runtime,
+                    prober,
+                    hooks,
+                    repair));
 
     SessionAcceptor acceptor = callOnReplicaThread(() -> hooks.decorateApi(replica.getApi()));
     ApiEndpoint api =
@@ -222,6 +246,7 @@ public final class ReplicaServer implements AutoCloseable {
       PrivateKey identityKey,
       ReplicaSettings settings,
       Environment environment,
+      Function<StageId, StageRuntime> runtimes,
       AddressProber prober,
       ServerHooks hooks,
       @Nullable Repair repair) {
@@ -229,7 +254,14 @@ public final class ReplicaServer implements AutoCloseable {
         hooks.decorateEnvironment(CompactProposalNetwork.wrapNetwork(environment), storage);
     Replica created =
         new Replica(
-            genesis, identityKey, settings, decorated, storage, prober, hooks.getMergeProtocol());
+            genesis,
+            identityKey,
+            settings,
+            decorated,
+            runtimes,
+            storage,
+            prober,
+            hooks.getMergeProtocol());
     created
         .getApi()
         .setStatusDetails(

@@ -2,7 +2,7 @@ package io.kestrel.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.core.pool.StateCapacity;
+import io.kestrel.core.command.StateCapacity;
 import io.kestrel.core.runtime.MemoryBudget;
 import io.kestrel.storage.StorageSettings;
 import java.io.IOException;
@@ -115,7 +115,7 @@ class MemoryLimitsTest {
         2 * TRAFFIC_CLASS_COUNT * messageBytes
             + readTransportLimit("maxQueuedBytes")
             + 2 * readLimit("server.datagram.Packet.MAX_OUTSTANDING_SYMBOL_COUNT") * datagramBytes
-            + readLimit("core.pool.ControlRecordPool.MAX_COMMAND_COUNT_PER_SENDER")
+            + readLimit("core.command.ControlRecordPool.MAX_COMMAND_COUNT_PER_SENDER")
                 * readLimit("protocol.batch.EncodedCommand.MAX_SIZE_BYTES");
     long chainBytes =
         readLimit("core.exchange.ChainVerifier.MAX_BUFFERED_BYTES")

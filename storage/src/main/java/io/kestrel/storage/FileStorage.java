@@ -49,7 +49,8 @@ public final class FileStorage implements AutoCloseable {
   private FileStorage(
       Path dataDirectory,
       UnaryOperator<Directory> decorator,
-      Executor replicaThread,
+      Executor orderingStage,
+      Executor executionStage,
       Consumer<Throwable> onFailure) {
     FileSystemDirectory root = FileSystemDirectory.create(dataDirectory);
     lockFiles.add(lockDirectory(dataDirectory));
@@ -64,7 +65,8 @@ public final class FileStorage implements AutoCloseable {
               StorageSettings.DEFAULT,
               new StorageThreads(
                   name -> createWriter(name, onFailure),
-                  replicaThread,
+                  orderingStage,
+                  executionStage,
                   new DiskLoad(
                       System::nanoTime,
                       ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime)),
@@ -81,22 +83,23 @@ public final class FileStorage implements AutoCloseable {
   /**
    * Opens {@code dataDirectory}, creating it if it is absent.
    *
-   * @param replicaThread runs the durability callbacks
+   * @param callbackThread runs the durability callbacks
    * @param onFailure receives the exception of a background write, and must stop the replica
    * @throws UncheckedIOException if the directory is unusable or in use
    */
   public static FileStorage open(
-      Path dataDirectory, Executor replicaThread, Consumer<Throwable> onFailure) {
-    return open(dataDirectory, UnaryOperator.identity(), replicaThread, onFailure);
+      Path dataDirectory, Executor callbackThread, Consumer<Throwable> onFailure) {
+    return open(dataDirectory, UnaryOperator.identity(), callbackThread, callbackThread, onFailure);
   }
 
-  /** Does the same, with {@code decorator} around all files . */
+  /** Does the same, with {@code decorator} around all files, and a replica's stages. */
   public static FileStorage open(
       Path dataDirectory,
       UnaryOperator<Directory> decorator,
-      Executor replicaThread,
+      Executor orderingStage,
+      Executor executionStage,
       Consumer<Throwable> onFailure) {
-    return new FileStorage(dataDirectory, decorator, replicaThread, onFailure);
+    return new FileStorage(dataDirectory, decorator, orderingStage, executionStage, onFailure);
   }
 
   /**
@@ -175,7 +178,7 @@ public final class FileStorage implements AutoCloseable {
     return stores.getStorage();
   }
 
-  /** Completes all pending writes. The replica thread and the workers must have stopped. */
+  /** Completes all pending writes. The stages and the workers must have stopped. */
   @Override
   public void close() {
     try {

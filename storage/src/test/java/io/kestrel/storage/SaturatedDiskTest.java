@@ -29,7 +29,8 @@ class SaturatedDiskTest {
   private final Random random = new Random(1);
 
   /** No task runs before a store is closed. */
-  private final StorageThreads threads = new StorageThreads(_ -> _ -> {}, Runnable::run, load);
+  private final StorageThreads threads =
+      new StorageThreads(_ -> _ -> {}, Runnable::run, Runnable::run, load);
 
   @Test
   void onlySustainedSlowWritesSaturateTheDiskAndNotPermanently() {

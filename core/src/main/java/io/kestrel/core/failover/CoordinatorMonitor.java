@@ -1,13 +1,13 @@
 package io.kestrel.core.failover;
 
 import io.kestrel.consensus.TimeoutEstimator;
+import io.kestrel.core.admission.WriteAvailability;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.command.ControlRecordPool;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.MergeRules;
-import io.kestrel.core.pool.ControlRecordPool;
-import io.kestrel.core.pool.WriteAvailability;
 import io.kestrel.core.proposal.BatchPacer;
 import io.kestrel.core.proposal.EpochKeys;
 import io.kestrel.core.runtime.Environment;

@@ -2,9 +2,9 @@ package io.kestrel.core.failover;
 
 import io.kestrel.consensus.LeaderTimeouts;
 import io.kestrel.core.chain.Chain;
+import io.kestrel.core.command.StateCapacity;
 import io.kestrel.core.merge.MergePlan;
 import io.kestrel.core.pool.RequestPool;
-import io.kestrel.core.pool.StateCapacity;
 import io.kestrel.core.proposal.BatchBuilder;
 import io.kestrel.core.proposal.EpochChangeRules;
 import io.kestrel.core.proposal.LeaderObserver;

@@ -7,7 +7,7 @@ import io.kestrel.core.chain.ReplicaLog;
 import io.kestrel.core.merge.MergeRules;
 import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.runtime.Environment;
-import io.kestrel.core.runtime.Stage;
+import io.kestrel.core.runtime.TimedStep;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.codec.ByteReader;
@@ -291,7 +291,7 @@ public final class HealthMonitor {
     OrderingStatus status = orderingStatus.get();
     long syncCount =
         window.listSamples(MEDIAN_SAMPLE_COUNT).stream()
-            .mapToLong(sample -> sample.getCount(Stage.LOG_SYNC))
+            .mapToLong(sample -> sample.getCount(TimedStep.LOG_SYNC))
             .sum();
     if (status == null
         || syncCount < MIN_COMPARED_SYNC_COUNT
@@ -365,7 +365,7 @@ public final class HealthMonitor {
         TimeUnit.NANOSECONDS.toMicros(
             samples.stream().mapToLong(sample -> sample.maxLagNanos).max().orElseThrow()),
         computeMedianMicros(
-            sample -> sample.getMeanNanos(Stage.VALIDATION) + sample.getSyncNanos()),
+            sample -> sample.getMeanNanos(TimedStep.VALIDATION) + sample.getSyncNanos()),
         lossPerMillion);
   }
 

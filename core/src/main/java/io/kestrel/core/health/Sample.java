@@ -1,14 +1,14 @@
 package io.kestrel.core.health;
 
-import io.kestrel.core.runtime.Stage;
+import io.kestrel.core.runtime.TimedStep;
 import java.util.HashMap;
 import java.util.Map;
 
 /** The measurements of one second. */
 final class Sample {
-  private static final StageTotal EMPTY_TOTAL = new StageTotal(0, 0, 0);
+  private static final StepTotal EMPTY_TOTAL = new StepTotal(0, 0, 0);
 
-  private final Map<String, StageTotal> totalsByStage = new HashMap<>();
+  private final Map<String, StepTotal> totalsByStep = new HashMap<>();
 
   Progress progress = new Progress(-1, 0);
   long maxLagNanos;
@@ -25,31 +25,31 @@ final class Sample {
   boolean leaderChanged;
   boolean coordinatorChanged;
 
-  private record StageTotal(long count, long sumNanos, long maxNanos) {
-    StageTotal add(StageTotal other) {
-      return new StageTotal(
+  private record StepTotal(long count, long sumNanos, long maxNanos) {
+    StepTotal add(StepTotal other) {
+      return new StepTotal(
           count + other.count, sumNanos + other.sumNanos, Math.max(maxNanos, other.maxNanos));
     }
   }
 
-  void recordDuration(String stage, long durationNanos) {
-    totalsByStage.merge(stage, new StageTotal(1, durationNanos, durationNanos), StageTotal::add);
+  void recordDuration(String step, long durationNanos) {
+    totalsByStep.merge(step, new StepTotal(1, durationNanos, durationNanos), StepTotal::add);
   }
 
-  long getCount(Stage stage) {
-    return totalsByStage.getOrDefault(stage.getLabel(), EMPTY_TOTAL).count;
+  long getCount(TimedStep step) {
+    return totalsByStep.getOrDefault(step.getLabel(), EMPTY_TOTAL).count;
   }
 
-  long getMaxNanos(Stage stage) {
-    return totalsByStage.getOrDefault(stage.getLabel(), EMPTY_TOTAL).maxNanos;
+  long getMaxNanos(TimedStep step) {
+    return totalsByStep.getOrDefault(step.getLabel(), EMPTY_TOTAL).maxNanos;
   }
 
-  long getMeanNanos(Stage stage) {
-    StageTotal total = totalsByStage.getOrDefault(stage.getLabel(), EMPTY_TOTAL);
+  long getMeanNanos(TimedStep step) {
+    StepTotal total = totalsByStep.getOrDefault(step.getLabel(), EMPTY_TOTAL);
     return total.sumNanos / Math.max(total.count, 1);
   }
 
   long getSyncNanos() {
-    return Math.max(getMeanNanos(Stage.LOG_SYNC), syncStallNanos);
+    return Math.max(getMeanNanos(TimedStep.LOG_SYNC), syncStallNanos);
   }
 }

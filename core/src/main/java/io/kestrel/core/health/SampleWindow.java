@@ -6,7 +6,10 @@ import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Keeps the stage times and changes of role of the last seconds, and forwards all diagnostics. */
+/**
+ * Keeps the step times and changes of role of the last seconds, and forwards all diagnostics. Any
+ * stage may record a duration; only ordering reads the samples.
+ */
 public final class SampleWindow implements Diagnostics {
   static final int SAMPLE_COUNT = 10;
 
@@ -26,7 +29,9 @@ public final class SampleWindow implements Diagnostics {
 
   @Override
   public void recordDuration(String name, long durationNanos) {
-    openSample.recordDuration(name, durationNanos);
+    synchronized (this) {
+      openSample.recordDuration(name, durationNanos);
+    }
     delegate.recordDuration(name, durationNanos);
   }
 
@@ -49,7 +54,7 @@ public final class SampleWindow implements Diagnostics {
     return openSample;
   }
 
-  void closeSample() {
+  synchronized void closeSample() {
     samples.removeLast();
     samples.addFirst(openSample);
     openSample = new Sample();

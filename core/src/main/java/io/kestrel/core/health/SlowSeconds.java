@@ -1,6 +1,6 @@
 package io.kestrel.core.health;
 
-import io.kestrel.core.runtime.Stage;
+import io.kestrel.core.runtime.TimedStep;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -28,7 +28,8 @@ final class SlowSeconds {
         findMaxMillis(
             newest,
             sample ->
-                sample.getMaxNanos(Stage.CERTIFICATION) + sample.getMaxNanos(Stage.GLOBAL_ORDER));
+                sample.getMaxNanos(TimedStep.CERTIFICATION)
+                    + sample.getMaxNanos(TimedStep.GLOBAL_ORDER));
     if (latencyMillis < SLOW_TRANSFER_MILLIS
         && findMaxMillis(newest, SlowSeconds::getLocalStallNanos) < LOCAL_STALL_MILLIS) {
       return null;
@@ -69,7 +70,7 @@ final class SlowSeconds {
   }
 
   private static long getMaxSyncNanos(Sample sample) {
-    return Math.max(sample.getMaxNanos(Stage.LOG_SYNC), sample.syncStallNanos);
+    return Math.max(sample.getMaxNanos(TimedStep.LOG_SYNC), sample.syncStallNanos);
   }
 
   private static long findMaxMillis(List<Sample> samples, ToLongFunction<Sample> getNanos) {

@@ -1,6 +1,6 @@
 package io.kestrel.core.membership;
 
-import io.kestrel.core.pool.ReadinessPool;
+import io.kestrel.core.command.ReadinessPool;
 import io.kestrel.core.runtime.AddressProber;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.protocol.membership.Member;

@@ -1,8 +1,8 @@
 package io.kestrel.core.membership;
 
 import io.kestrel.core.chain.ChainStore;
-import io.kestrel.core.pool.ReadinessPool;
-import io.kestrel.core.pool.ReadinessPool.Claim;
+import io.kestrel.core.command.ReadinessPool;
+import io.kestrel.core.command.ReadinessPool.Claim;
 import io.kestrel.core.runtime.AddressProber;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.store.EpochKeyStore;

@@ -5,7 +5,7 @@ import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainLink;
 import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ChainStore;
-import io.kestrel.core.runtime.Stage;
+import io.kestrel.core.runtime.TimedStep;
 import io.kestrel.core.store.ConfigurationProofStore;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.InvariantViolation;
@@ -328,7 +328,7 @@ public final class CutExecutor implements ChainListener {
     for (ExecutionListener listener : listeners) {
       listener.onCutExecuted(cut.header(), endsNetworkEpoch);
     }
-    Stage.EXECUTION.recordDuration(diagnostics, scheduler.getMonotonicNanos() - startNanos);
+    TimedStep.EXECUTION.recordDuration(diagnostics, scheduler.getMonotonicNanos() - startNanos);
     return executedBytes;
   }
 
@@ -377,7 +377,7 @@ public final class CutExecutor implements ChainListener {
     if (header.clusterId() == chains.getOwnClusterId()
         && !payload.requests().isEmpty()
         && !link.isRestored()) {
-      Stage.GLOBAL_ORDER.recordDuration(
+      TimedStep.GLOBAL_ORDER.recordDuration(
           diagnostics, scheduler.getMonotonicNanos() - link.getArrivalNanos());
     }
     long firstPosition =

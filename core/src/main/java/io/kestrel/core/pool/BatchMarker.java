@@ -1,5 +1,9 @@
 package io.kestrel.core.pool;
 
+import io.kestrel.core.admission.AdmissionPolicy;
+import io.kestrel.core.deduplication.RecentTransferIds;
+import io.kestrel.core.deduplication.RequestKeyList;
+import io.kestrel.core.deduplication.TransferKeyTable;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.RequestHeader;

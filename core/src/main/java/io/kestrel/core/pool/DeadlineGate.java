@@ -1,8 +1,9 @@
 package io.kestrel.core.pool;
 
 import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.deadline.MajorityClock;
+import io.kestrel.core.deadline.RequestDeadlines;
 import io.kestrel.core.merge.CutExecutor;
-import io.kestrel.core.merge.MajorityClock;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.crypto.Signature;

@@ -1,5 +1,7 @@
 package io.kestrel.core.pool;
 
+import io.kestrel.core.admission.BankThrottle;
+import io.kestrel.core.admission.FairQuota;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

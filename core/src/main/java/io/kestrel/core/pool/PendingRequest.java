@@ -1,5 +1,8 @@
 package io.kestrel.core.pool;
 
+import io.kestrel.core.admission.FairQuota;
+import io.kestrel.core.deadline.RequestDeadlines;
+import io.kestrel.core.deduplication.RecentTransferIds;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.core.verification.CheckCost;
 import io.kestrel.core.verification.RelayBudgets;

@@ -1,5 +1,6 @@
 package io.kestrel.core.pool;
 
+import io.kestrel.core.admission.FairQuota;
 import io.kestrel.protocol.transfer.Request;
 import java.util.Collection;
 import java.util.Iterator;

@@ -1,5 +1,10 @@
 package io.kestrel.core.pool;
 
+import io.kestrel.core.admission.BankThrottle;
+import io.kestrel.core.admission.FairQuota;
+import io.kestrel.core.deduplication.RecentTransferIds;
+import io.kestrel.core.stage.Refusal;
+import io.kestrel.core.stage.RefusalCode;
 import io.kestrel.core.verification.CheckCost;
 import io.kestrel.protocol.transfer.Request;
 import java.util.concurrent.TimeUnit;

@@ -1,16 +1,25 @@
 package io.kestrel.core.pool;
 
+import io.kestrel.core.admission.AdmissionPolicy;
+import io.kestrel.core.admission.BankThrottle;
+import io.kestrel.core.admission.FairQuota;
+import io.kestrel.core.admission.OrderingWindow;
+import io.kestrel.core.admission.WriteAvailability;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.deadline.MajorityClock;
+import io.kestrel.core.deduplication.RecentTransferIds;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.ExecutionListener;
-import io.kestrel.core.merge.MajorityClock;
 import io.kestrel.core.pool.PendingRequest.Forwarding;
 import io.kestrel.core.pool.PendingRequest.Origin;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ReplicaSettings;
-import io.kestrel.core.runtime.Stage;
+import io.kestrel.core.runtime.TimedStep;
+import io.kestrel.core.stage.IndexCoverage;
+import io.kestrel.core.stage.Refusal;
+import io.kestrel.core.stage.RefusalCode;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.core.verification.RelayBudgets;
 import io.kestrel.core.verification.RequestCheck;
@@ -338,7 +347,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
             MarkedRequest.create(pending.request, marker.markKeys(pending, new BitSet(0)));
         if (marked.getEntryCount() > 0) {
           selected.add(marked);
-          Stage.BATCH_WAIT.recordDuration(diagnostics, nowNanos - pending.arrivalNanos);
+          TimedStep.BATCH_WAIT.recordDuration(diagnostics, nowNanos - pending.arrivalNanos);
           usage.addRequest(pending.request);
           reads.addRequest(pending);
         }
@@ -421,7 +430,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
         checker.recordHomeBank(marked.request().getHeader().bankId());
         PendingRequest certified = table.remove(marked.request());
         if (certified != null && certified.isSubmittedHere()) {
-          Stage.CERTIFICATION.recordDuration(
+          TimedStep.CERTIFICATION.recordDuration(
               diagnostics, chain.getLastLink().getArrivalNanos() - certified.arrivalNanos);
         }
         // The client needs the positions of the duplicates.

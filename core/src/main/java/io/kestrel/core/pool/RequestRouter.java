@@ -1,5 +1,6 @@
 package io.kestrel.core.pool;
 
+import io.kestrel.core.chain.LeaderLocator;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.pool.PendingRequest.Forwarding;
 import io.kestrel.core.runtime.Network;

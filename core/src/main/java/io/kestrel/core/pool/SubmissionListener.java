@@ -1,5 +1,6 @@
 package io.kestrel.core.pool;
 
+import io.kestrel.core.stage.Refusal;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.Map;
 

@@ -1,4 +1,4 @@
-/** The requests and other records that wait for a batch of this replica's cluster. */
+/** The requests that wait for a batch of this replica's cluster. */
 @NullMarked
 package io.kestrel.core.pool;
 

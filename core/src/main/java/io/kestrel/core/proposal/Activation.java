@@ -1,6 +1,6 @@
 package io.kestrel.core.proposal;
 
-import io.kestrel.core.pool.ReadinessPool.Claim;
+import io.kestrel.core.command.ReadinessPool.Claim;
 import io.kestrel.ledger.Decision;
 import io.kestrel.protocol.batch.ReadinessProof;
 import io.kestrel.protocol.crypto.PublicKey;

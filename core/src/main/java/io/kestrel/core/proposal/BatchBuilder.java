@@ -5,18 +5,18 @@ import io.kestrel.core.acceptance.AcceptanceGate;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.ClusterClock;
+import io.kestrel.core.command.ComplaintTally;
+import io.kestrel.core.command.ControlMessage;
+import io.kestrel.core.command.ControlRecordPool;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.ImportRules;
 import io.kestrel.core.merge.MergePlan;
 import io.kestrel.core.merge.MergeProtocol;
 import io.kestrel.core.merge.MergeRules;
-import io.kestrel.core.pool.ComplaintTally;
-import io.kestrel.core.pool.ControlMessage;
-import io.kestrel.core.pool.ControlRecordPool;
 import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ReplicaSettings;
-import io.kestrel.core.runtime.Stage;
+import io.kestrel.core.runtime.TimedStep;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.BatchHeader;
@@ -123,7 +123,7 @@ public final class BatchBuilder {
     }
     if (chain.getTip().headerHash().equals(proposedHash)) {
       long agreementNanos = chain.getLastLink().getArrivalNanos() - lastBuildNanos;
-      Stage.AGREEMENT.recordDuration(diagnostics, agreementNanos);
+      TimedStep.AGREEMENT.recordDuration(diagnostics, agreementNanos);
       proposedHash = null;
     }
     if (wasLastBatchFull && getOldestRequestNanos(chain) != Long.MAX_VALUE) {
@@ -268,7 +268,7 @@ public final class BatchBuilder {
           && height <= plan.imports().getHeight(clusterId)
           && chain.holdsHeight(height)
           && !chain.getLink(height).isRestored()) {
-        Stage.IMPORT_WAIT.recordDuration(
+        TimedStep.IMPORT_WAIT.recordDuration(
             diagnostics, nowNanos - chain.getLink(height).getArrivalNanos());
       }
     }

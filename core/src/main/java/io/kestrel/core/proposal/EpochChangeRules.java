@@ -2,9 +2,9 @@ package io.kestrel.core.proposal;
 
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;
+import io.kestrel.core.command.ReadinessPool;
+import io.kestrel.core.command.ReadinessPool.Claim;
 import io.kestrel.core.merge.CutExecutor;
-import io.kestrel.core.pool.ReadinessPool;
-import io.kestrel.core.pool.ReadinessPool.Claim;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.Decision;
 import io.kestrel.ledger.Ledger;

@@ -13,13 +13,13 @@ import io.kestrel.core.chain.Peer;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.ReplicaLog;
 import io.kestrel.core.chain.VerificationBudgets;
+import io.kestrel.core.command.ControlRecordPool;
 import io.kestrel.core.merge.ExecutionListener;
-import io.kestrel.core.pool.ControlRecordPool;
 import io.kestrel.core.pool.PendingRequest;
 import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
-import io.kestrel.core.runtime.Stage;
+import io.kestrel.core.runtime.TimedStep;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.verification.ClusterCoverage;
 import io.kestrel.protocol.batch.Batch;
@@ -315,7 +315,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     validationView = Objects.requireNonNull(engine).getStatus().view();
     validation.start(
         validator.createCheck(getOwnChain(), batch, leader),
-        startStageTimer(Stage.VALIDATION, onValid),
+        startStageTimer(TimedStep.VALIDATION, onValid),
         onInvalid);
   }
 
@@ -343,7 +343,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
         voteState,
         () -> {
           lastSyncNanos = scheduler.getMonotonicNanos() - startNanos;
-          Stage.LOG_SYNC.recordDuration(diagnostics, lastSyncNanos);
+          TimedStep.LOG_SYNC.recordDuration(diagnostics, lastSyncNanos);
           onDurable.run();
         });
   }
@@ -384,7 +384,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
   }
 
   /** Returns {@code continuation}, extended to record the time from now as {@code stage}. */
-  private Runnable startStageTimer(Stage stage, Runnable continuation) {
+  private Runnable startStageTimer(TimedStep stage, Runnable continuation) {
     long startNanos = scheduler.getMonotonicNanos();
     return () -> {
       stage.recordDuration(diagnostics, scheduler.getMonotonicNanos() - startNanos);

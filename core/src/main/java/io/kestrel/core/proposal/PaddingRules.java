@@ -1,6 +1,6 @@
 package io.kestrel.core.proposal;
 
-import io.kestrel.core.pool.CommandSlots;
+import io.kestrel.core.command.CommandSlots;
 import io.kestrel.core.runtime.TokenBucket;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.VerificationException;

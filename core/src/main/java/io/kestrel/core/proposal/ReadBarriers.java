@@ -2,7 +2,7 @@ package io.kestrel.core.proposal;
 
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
-import io.kestrel.core.pool.LeaderLocator;
+import io.kestrel.core.chain.LeaderLocator;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.codec.ByteReader;

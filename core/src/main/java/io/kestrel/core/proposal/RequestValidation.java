@@ -1,9 +1,9 @@
 package io.kestrel.core.proposal;
 
 import io.kestrel.core.pool.BatchMarker;
-import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.pool.PendingRequest;
 import io.kestrel.core.pool.RequestPool;
+import io.kestrel.core.stage.IndexCoverage;
 import io.kestrel.core.verification.RequestAttestations;
 import io.kestrel.core.verification.RequestCheck;
 import io.kestrel.protocol.VerificationException;

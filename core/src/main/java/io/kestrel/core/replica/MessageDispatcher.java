@@ -1,12 +1,15 @@
 package io.kestrel.core.replica;
 
+import io.kestrel.core.chain.LeaderLocator;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.VerificationBudgets;
 import io.kestrel.core.exchange.ExchangeMessage;
-import io.kestrel.core.pool.LeaderLocator;
 import io.kestrel.core.runtime.DeliveryMode;
 import io.kestrel.core.runtime.NetworkListener;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.stage.StageId;
+import io.kestrel.core.stage.StageLinks;
+import io.kestrel.core.stage.StagePort;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -20,15 +23,22 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Passes each network event to the component that owns it, and contains invalid input. */
+/**
+ * Passes each network event to the component that owns it, on its stage, and contains invalid
+ * input.
+ */
 final class MessageDispatcher implements NetworkListener {
   private static final long MAX_DATAGRAM_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int MAX_PENDING_CHARGE_COUNT = 4_096;
 
   private final PeerDirectory directory;
   private final LeaderLocator leaderLocator;
   private final VerificationBudgets budgets;
   private final Diagnostics diagnostics;
   private final Map<Topic, Route> routes = new EnumMap<>(Topic.class);
+  private final Map<StageId, PeerMessageRelay> relays = new EnumMap<>(StageId.class);
+  private final Map<StageId, StagePort<MessageDispatcher>> chargePorts =
+      new EnumMap<>(StageId.class);
   private final List<Consumer<PublicKey>> connectionHandlers = new ArrayList<>();
   private final List<Consumer<PublicKey>> disconnectionHandlers = new ArrayList<>();
 
@@ -39,29 +49,38 @@ final class MessageDispatcher implements NetworkListener {
     ANYONE
   }
 
-  private record Route(Senders senders, BiConsumer<PublicKey, byte[]> handler) {}
+  private record Route(StageId stage, Senders senders, BiConsumer<PublicKey, byte[]> handler) {}
 
   MessageDispatcher(
       PeerDirectory directory,
       LeaderLocator leaderLocator,
       VerificationBudgets budgets,
+      StageLinks links,
       Diagnostics diagnostics) {
     this.directory = directory;
     this.leaderLocator = leaderLocator;
     this.budgets = budgets;
     this.diagnostics = diagnostics;
+    for (StageId stage : List.of(StageId.EXECUTION, StageId.API)) {
+      relays.put(stage, new PeerMessageRelay(stage, links, diagnostics));
+      StagePort<MessageDispatcher> port =
+          links.createPort("invalid_messages", stage, StageId.ORDERING, MAX_PENDING_CHARGE_COUNT);
+      port.bind(this);
+      chargePorts.put(stage, port);
+    }
   }
 
-  void addRoute(Topic topic, Senders senders, BiConsumer<PublicKey, byte[]> handler) {
-    routes.put(topic, new Route(senders, handler));
+  void addRoute(
+      StageId stage, Topic topic, Senders senders, BiConsumer<PublicKey, byte[]> handler) {
+    routes.put(topic, new Route(stage, senders, handler));
   }
 
-  void addConnectionHandler(Consumer<PublicKey> handler) {
-    connectionHandlers.add(handler);
+  void addConnectionHandler(StageId stage, Consumer<PublicKey> handler) {
+    connectionHandlers.add(relayHandler(stage, handler));
   }
 
-  void addDisconnectionHandler(Consumer<PublicKey> handler) {
-    disconnectionHandlers.add(handler);
+  void addDisconnectionHandler(StageId stage, Consumer<PublicKey> handler) {
+    disconnectionHandlers.add(relayHandler(stage, handler));
   }
 
   @Override
@@ -87,11 +106,25 @@ final class MessageDispatcher implements NetworkListener {
       diagnostics.countEvent("peer_message_over_budget");
       return;
     }
+    PeerMessageRelay relay = relays.get(route.stage());
+    if (relay == null) {
+      handleMessage(route, peer, topic, message);
+    } else {
+      relay.relayMessage(peer, known, message, () -> handleMessage(route, peer, topic, message));
+    }
+  }
+
+  /** Runs on the stage of {@code route}. */
+  private void handleMessage(Route route, PublicKey peer, Topic topic, byte[] message) {
     try {
       route.handler().accept(peer, message);
     } catch (DecodeException | VerificationException exception) {
-      if (known) {
-        budgets.chargeInvalidMessage(peer, topic, message.length);
+      int sizeBytes = message.length;
+      StagePort<MessageDispatcher> port = chargePorts.get(route.stage());
+      if (port == null) {
+        chargeInvalidMessage(peer, topic, sizeBytes);
+      } else if (!port.isFull()) {
+        port.send(dispatcher -> dispatcher.chargeInvalidMessage(peer, topic, sizeBytes));
       }
       diagnostics.recordRejection(
           "invalid_peer_message",
@@ -100,6 +133,17 @@ final class MessageDispatcher implements NetworkListener {
           peer,
           String.valueOf(exception.getMessage()));
     }
+  }
+
+  private void chargeInvalidMessage(PublicKey peer, Topic topic, int sizeBytes) {
+    if (directory.findPeer(peer) != null) {
+      budgets.chargeInvalidMessage(peer, topic, sizeBytes);
+    }
+  }
+
+  private Consumer<PublicKey> relayHandler(StageId stage, Consumer<PublicKey> handler) {
+    PeerMessageRelay relay = relays.get(stage);
+    return relay == null ? handler : peer -> relay.relayEvent(() -> handler.accept(peer));
   }
 
   @Override

@@ -5,29 +5,24 @@ import io.kestrel.core.api.ClientService;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ReplicaLog;
-import io.kestrel.core.divergence.DivergenceMonitor;
 import io.kestrel.core.divergence.DivergenceStatus;
 import io.kestrel.core.divergence.GatedNetwork;
 import io.kestrel.core.divergence.Repair;
 import io.kestrel.core.exchange.BatchExchange;
-import io.kestrel.core.health.HealthMonitor;
 import io.kestrel.core.health.HostProbe;
 import io.kestrel.core.health.SampleWindow;
-import io.kestrel.core.health.StoreStalls;
-import io.kestrel.core.membership.MembershipAgent;
-import io.kestrel.core.membership.ReadinessProver;
 import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.merge.MergeProtocol;
 import io.kestrel.core.merge.MergeRules;
-import io.kestrel.core.pool.ReadinessPool;
-import io.kestrel.core.pool.Refusal;
-import io.kestrel.core.pool.RefusalCode;
 import io.kestrel.core.proposal.OrderingStatus;
-import io.kestrel.core.replica.MessageDispatcher.Senders;
 import io.kestrel.core.runtime.AddressProber;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ReplicaSettings;
-import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.stage.Refusal;
+import io.kestrel.core.stage.RefusalCode;
+import io.kestrel.core.stage.StageId;
+import io.kestrel.core.stage.StageLinks;
+import io.kestrel.core.stage.StageRuntime;
 import io.kestrel.core.store.BalanceIndex;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.StateSync;
@@ -35,8 +30,6 @@ import io.kestrel.core.sync.SyncStatus;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.ClusterStatus;
 import io.kestrel.ledger.Ledger;
-import io.kestrel.protocol.batch.EncodedCommand;
-import io.kestrel.protocol.command.RulesReport;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SignatureScheme;
@@ -49,7 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,35 +56,44 @@ public final class Replica {
           "this replica's state has diverged and is being restored; use another");
 
   private final int clusterId;
+  private final StageLinks links = new StageLinks();
+  private final Function<StageId, StageRuntime> runtimes;
   private final Environment environment;
-  private final ReplicatedState state;
-  private final BatchExchange exchange;
-  private final StateSync sync;
-  private final BalanceIndex balanceIndex;
-  private final ReadinessPool readiness;
-  private final MembershipAgent membership;
-  private final Ordering ordering;
-  private final ClientService api;
-  private final HealthMonitor health;
-  private final DrainController drain;
   private final GatedNetwork network;
-  private final DivergenceMonitor divergence;
+  private final BalanceIndex balanceIndex;
+  private final ReplicatedState state;
+  private final OrderingStage ordering;
+  private final ExecutionStage execution;
+  private final ApiStage api;
+  private final Environment executionEnvironment;
+  private final DrainController drain;
+  private final MessageDispatcher dispatcher;
 
+  /**
+   * Constructs the stages. None of them may run a task until {@link #start} has returned.
+   *
+   * @param hostEnvironment that of the ordering stage
+   */
   public Replica(
       Genesis genesis,
       PrivateKey identityKey,
       ReplicaSettings settings,
       Environment hostEnvironment,
+      Function<StageId, StageRuntime> runtimes,
       ReplicaStorage storage,
       AddressProber addressProber,
       MergeProtocol.Factory mergeProtocol) {
     this.clusterId = settings.clusterId();
+    this.runtimes = runtimes;
     balanceIndex = storage.balanceIndex();
     network = new GatedNetwork(hostEnvironment.network());
     SampleWindow samples = new SampleWindow(hostEnvironment.diagnostics());
     environment = hostEnvironment.withNetwork(network).withDiagnostics(samples);
+    executionEnvironment = createEnvironment(StageId.EXECUTION);
     SignatureScheme scheme = environment.signatureScheme();
     SigningContext signing = new SigningContext(scheme, genesis.getNetworkId());
+    ReplicaContext context =
+        new ReplicaContext(genesis, identityKey, signing, settings, storage, links);
     state =
         new ReplicatedState(
             genesis,
@@ -100,7 +102,7 @@ public final class Replica {
             mergeProtocol,
             storage,
             environment);
-    exchange =
+    BatchExchange exchange =
         new BatchExchange(
             settings.wideAreaPayloads(),
             signing,
@@ -109,80 +111,47 @@ public final class Replica {
             state.directory,
             state.clock,
             environment);
-    sync =
-        new StateSync(
-            genesis,
-            settings,
-            environment,
-            storage,
-            state.ledger,
-            state.chains,
-            state.executor,
-            state.directory,
-            exchange,
-            this::findLeader,
-            this::getPacingDelayNanos);
-    readiness =
-        new ReadinessPool(
-            signing, clusterId, state.ledger, state.directory, state.budgets, environment);
-    membership =
-        new MembershipAgent(
-            signing,
-            identityKey,
-            state.ledger,
-            state.chains,
-            state.executor::getNetworkTimeMillis,
-            this::submitCommand,
-            sync::isHandoverComplete,
-            sync::getStatus,
-            sync::findRunCertification,
-            this::isReadyToVote,
-            () -> state.log.writeVoteState(AgreementEngines.createInitialVoteState(), () -> {}),
-            new ReadinessProver(
-                signing, state.chains, storage.epochKeys(), readiness, addressProber, environment),
-            storage,
-            environment);
-
-    ordering =
-        new Ordering(
-            signing,
-            settings,
-            environment,
-            storage,
+    execution =
+        new ExecutionStage(
+            context,
+            executionEnvironment,
             state,
             exchange,
-            sync.getIdIndex(),
-            sync.getIndexCoverage(),
-            readiness,
-            membership::areEndedKeysErased,
-            sync::isSnapshotInstallationPending);
-    api = new ClientService(signing, createApiBackend(signing, identityKey), storage, environment);
-    divergence =
-        new DivergenceMonitor(
-            signing,
-            state.chains,
-            state.ledger,
-            state.executor,
-            state.directory,
-            sync,
-            storage,
-            environment,
+            this::findLeader,
+            this::getPacingDelayNanos,
             this::stopAnswering);
-    health =
-        new HealthMonitor(
-            samples,
-            state.log,
-            new StoreStalls(storage),
-            state.chains,
-            state.ledger,
-            state.directory,
-            ordering.agreement::findStatus,
-            ordering.pacer::recordCpuPressure,
-            environment);
+    ordering =
+        new OrderingStage(
+            context, environment, samples, addressProber, state, exchange, execution.sync);
+    api =
+        new ApiStage(
+            context, createEnvironment(StageId.API), state, ordering.ownChain, execution.sync);
     drain =
         new DrainController(
-            state.directory, health, ordering.agreement, exchange, api, environment);
-    addListeners();
+            state.directory,
+            ordering.health,
+            ordering.ownChain.agreement,
+            exchange,
+            api.service,
+            environment);
+    dispatcher =
+        new MessageDispatcher(state.directory, this::findLeader, state.budgets, links, samples);
+    // The pool indexes a cut's transfer IDs before a snapshot of that cut flushes the index.
+    ordering.connect(dispatcher);
+    api.connect(dispatcher);
+    execution.connect(dispatcher);
+    state.executor.addListener(ordering.membership);
+  }
+
+  private Environment createEnvironment(StageId stage) {
+    StageRuntime runtime = runtimes.apply(stage);
+    return new Environment(
+        runtime.scheduler(),
+        runtime.workers(),
+        new StageNetwork(stage, links, network, environment.diagnostics()),
+        environment.random(),
+        environment.signatureScheme(),
+        environment.diagnostics());
   }
 
   /**
@@ -195,46 +164,47 @@ public final class Replica {
 
   /** Applies the repair of a {@code RepairRequired}. Called before {@link #start}. */
   public void applyRepair(Repair repair) {
-    divergence.applyRepair(repair);
+    execution.divergence.applyRepair(repair);
   }
 
   /** Sets the source of the measurements that the ports lack. Called before {@link #start}. */
   public void setHostProbe(HostProbe probe) {
-    health.setHostProbe(probe);
+    ordering.health.setHostProbe(probe);
   }
 
   /**
    * Stores a certified checkpoint with each snapshot, for backups. Called before {@link #start}.
    */
   public void enableSnapshotCertificates(ReplicaStorage storage) {
-    sync.addSnapshotListener(
-        new SnapshotCertifier(state.chains.getOwnClusterId(), api, storage, environment.workers())
+    execution.sync.addSnapshotListener(
+        new SnapshotCertifier(
+                state.chains.getOwnClusterId(),
+                api.service,
+                storage,
+                executionEnvironment.workers())
             ::onSnapshotStored);
   }
 
   /** Recovers the state on disk, then joins the network. */
   public void start() {
-    environment.network().start(createDispatcher());
-    sync.restoreNewestSnapshot();
+    environment.network().start(dispatcher);
+    execution.sync.restoreNewestSnapshot();
     state.replayLog(environment.diagnostics());
-    exchange.start();
     ordering.start();
-    sync.start();
-    membership.start();
+    execution.start();
     api.start();
-    divergence.start();
-    health.start();
     drain.start();
+    links.start(stage -> runtimes.apply(stage).inbox());
   }
 
   /** Returns the entry point for clients' sessions. */
   public ClientService getApi() {
-    return api;
+    return api.service;
   }
 
   /** If this replica leads its cluster, passes that role on without a timeout. */
   public void handOverLeadership() {
-    ordering.agreement.handOverLeadership();
+    ordering.ownChain.agreement.handOverLeadership();
   }
 
   /** Starts passing on the leadership, the routes and the clients, before a planned stop. */
@@ -253,7 +223,7 @@ public final class Replica {
   }
 
   public StateSync getStateSync() {
-    return sync;
+    return execution.sync;
   }
 
   public void addChainListener(ChainListener listener) {
@@ -265,7 +235,7 @@ public final class Replica {
   }
 
   public ReplicaStatus getStatus() {
-    OrderingStatus orderingStatus = ordering.agreement.findStatus();
+    OrderingStatus orderingStatus = ordering.ownChain.agreement.findStatus();
     List<ReplicaStatus.ChainStatus> chainStatuses = new ArrayList<>();
     for (Chain chain : state.chains.getChains()) {
       chainStatuses.add(
@@ -285,155 +255,57 @@ public final class Replica {
         state.ledger.getSize(),
         state.ledger.getRulesVersion(),
         Rules.LATEST,
-        TimeUnit.NANOSECONDS.toMillis(ordering.availability.getUnorderedNanos()),
+        TimeUnit.NANOSECONDS.toMillis(ordering.ownChain.availability.getUnorderedNanos()),
         findWriteRefusal(),
-        api.getCommitLatency(),
+        api.service.getCommitLatency(),
         getSyncStatus(),
-        membership.getStatus(),
-        divergence.getStatus(),
-        health.getStatus(),
+        ordering.membership.getStatus(),
+        execution.divergence.getStatus(),
+        ordering.health.getStatus(),
         measureQueueDepths(),
-        ordering.evidence.listAccusations().stream()
+        ordering.ownChain.evidence.listAccusations().stream()
             .map(accusation -> accusation.member().name())
             .toList());
   }
 
   private @Nullable Refusal findWriteRefusal() {
-    if (divergence.getStatus() == DivergenceStatus.DIVERGED) {
+    if (execution.divergence.getStatus() == DivergenceStatus.DIVERGED) {
       return DIVERGED;
     }
     ClusterState cluster = state.ledger.findCluster(clusterId);
     return cluster != null && cluster.getStatus() == ClusterStatus.RETIRED
         ? new Refusal(RefusalCode.NOT_READY, "region=" + cluster.getName() + " is retired")
-        : ordering.availability.findRefusal();
+        : ordering.ownChain.availability.findRefusal();
   }
 
   /** An empty ledger has no gap, but is the whole history only on a disk that may vote. */
   private SyncStatus getSyncStatus() {
-    SyncStatus status = sync.getStatus();
-    return state.ledger.getSize() == 0 && !isReadyToVote()
+    SyncStatus status = execution.sync.getStatus();
+    return state.ledger.getSize() == 0 && !ordering.isReadyToVote()
         ? status.withIncompleteHistory()
         : status;
   }
 
   private Map<String, Long> measureQueueDepths() {
-    Map<String, Long> depths = new TreeMap<>(ordering.requests.measureQueueDepths());
+    Map<String, Long> depths = new TreeMap<>(ordering.ownChain.requests.measureQueueDepths());
     depths.put("vote_writes", state.log.countPendingVoteWrites());
     depths.put(
         "balance_index", Math.max(0, state.ledger.getSize() - balanceIndex.getIndexedSize()));
     return depths;
   }
 
-  private ClientService.Backend createApiBackend(SigningContext signing, PrivateKey identityKey) {
-    return new ClientService.Backend(
-        state.ledger,
-        state.chains,
-        state.executor,
-        state.directory,
-        ordering.requests,
-        ordering.controlRecords,
-        ordering.availability,
-        ordering.agreement,
-        ordering.readBarriers,
-        ordering.pacer,
-        ordering.coordinatorMonitor,
-        ordering.evidence,
-        ordering.epochChanges,
-        sync.getIdIndex(),
-        sync.getIndexCoverage(),
-        sync::confirmStoredHistory,
-        sync::confirmClusterHistory,
-        sync::startRetirementPoll,
-        sync::pollNewHome,
-        RulesReport.create(signing, clusterId, identityKey, Rules.LATEST));
-  }
-
-  private void addListeners() {
-    // The pool indexes a cut's transfer IDs before a snapshot of that cut flushes the index.
-    ordering.addListeners();
-    state.executor.addListener(api);
-    state.executor.addListener(exchange);
-    state.executor.addListener(sync);
-    state.executor.addListener(membership);
-  }
-
   private void stopAnswering() {
     handOverLeadership();
     network.restrictToRecovery();
-    sync.serveOnlyVerifiableData();
-    api.stopAnswering(DIVERGED.detail());
+    execution.sync.serveOnlyVerifiableData();
+    api.service.stopAnswering(DIVERGED.detail());
   }
 
   private @Nullable PublicKey findLeader() {
-    return ordering.agreement.findLeader();
-  }
-
-  private boolean isReadyToVote() {
-    return ordering.agreement.isReadyToVote();
-  }
-
-  private void submitCommand(EncodedCommand command) {
-    ordering.controlRecords.submitCommand(command);
-  }
-
-  /**
-   * Wraps a handler that stores batches. The gap repair fetches them once the log has caught up.
-   */
-  private BiConsumer<PublicKey, byte[]> dropDuringLogBacklog(
-      BiConsumer<PublicKey, byte[]> handler) {
-    return (peer, message) -> {
-      if (state.log.hasWriteBacklog()) {
-        environment.diagnostics().countEvent("log_backlog_message_dropped");
-      } else {
-        handler.accept(peer, message);
-      }
-    };
-  }
-
-  private MessageDispatcher createDispatcher() {
-    MessageDispatcher dispatcher =
-        new MessageDispatcher(
-            state.directory,
-            ordering.agreement::findLeader,
-            state.budgets,
-            environment.diagnostics());
-    dispatcher.addRoute(
-        Topic.AGREEMENT, Senders.OWN_CLUSTER, dropDuringLogBacklog(ordering.agreement::onMessage));
-    dispatcher.addRoute(Topic.REQUESTS, Senders.OWN_CLUSTER, ordering.requests::onMessage);
-    dispatcher.addRoute(
-        Topic.CONTROL_RECORDS, Senders.KNOWN_PEERS, ordering.controlRecords::onMessage);
-    dispatcher.addRoute(Topic.CHECKPOINTS, Senders.OWN_CLUSTER, api::onMessage);
-    dispatcher.addRoute(Topic.ATTESTATIONS, Senders.OWN_CLUSTER, ordering.attestations::onMessage);
-    dispatcher.addRoute(Topic.STATE_REPORTS, Senders.KNOWN_PEERS, divergence::onMessage);
-    dispatcher.addRoute(Topic.READINESS, Senders.OWN_CLUSTER, readiness::onMessage);
-    dispatcher.addRoute(
-        Topic.READ_BARRIERS,
-        Senders.OWN_CLUSTER,
-        (_, message) -> ordering.readBarriers.onMessage(message));
-    dispatcher.addRoute(
-        Topic.CLOCK_READINGS, Senders.KNOWN_PEERS, ordering.regionClocks::onMessage);
-    dispatcher.addRoute(
-        Topic.CLOCK_BOUNDS, Senders.OWN_CLUSTER, ordering.peerClockBounds::onMessage);
-    dispatcher.addRoute(Topic.HEALTH, Senders.OWN_CLUSTER, health::onMessage);
-    dispatcher.addRoute(
-        Topic.ACCEPTANCES, Senders.KNOWN_PEERS, ordering.acceptanceVoter::onMessage);
-    dispatcher.addRoute(
-        Topic.EXCHANGE, Senders.KNOWN_PEERS, dropDuringLogBacklog(exchange::onMessage));
-    for (Topic topic : List.of(Topic.SYNC, Topic.BULK_SYNC)) {
-      dispatcher.addRoute(
-          topic, Senders.ANYONE, (peer, message) -> sync.onMessage(peer, topic, message));
-    }
-    dispatcher.addConnectionHandler(exchange::onPeerConnected);
-    dispatcher.addConnectionHandler(sync::onPeerConnected);
-    dispatcher.addDisconnectionHandler(ordering.agreement::onPeerDisconnected);
-    dispatcher.addDisconnectionHandler(readiness::onPeerDisconnected);
-    dispatcher.addDisconnectionHandler(ordering.controlRecords::dropCommandsOf);
-    dispatcher.addDisconnectionHandler(exchange::onPeerDisconnected);
-    dispatcher.addDisconnectionHandler(sync::onPeerDisconnected);
-    return dispatcher;
+    return ordering.ownChain.agreement.findLeader();
   }
 
   private long getPacingDelayNanos() {
-    return ordering.pacer.getExtraDelayNanos();
+    return ordering.ownChain.pacer.getExtraDelayNanos();
   }
 }

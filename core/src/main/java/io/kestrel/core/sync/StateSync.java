@@ -1,18 +1,18 @@
 package io.kestrel.core.sync;
 
 import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.chain.LeaderLocator;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.exchange.BatchExchange;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.merge.ExecutionPoint;
-import io.kestrel.core.pool.IndexCoverage;
-import io.kestrel.core.pool.LeaderLocator;
 import io.kestrel.core.proposal.EpochKeys;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.stage.IndexCoverage;
 import io.kestrel.core.store.RangeSet;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.store.TransferIdIndex;

@@ -1,10 +1,10 @@
 package io.kestrel.core.sync;
 
 import io.kestrel.core.chain.PeerDirectory;
-import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.stage.IndexCoverage;
 import io.kestrel.core.store.EntryBlocks;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.ReplicaStorage;

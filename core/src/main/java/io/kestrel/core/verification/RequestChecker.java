@@ -1,5 +1,6 @@
 package io.kestrel.core.verification;
 
+import io.kestrel.core.deduplication.RequestKeys;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.EntryStore;

@@ -17,7 +17,7 @@ final class EntryHasher {
 
   private final RecentEntries entries;
   private final WriteQueue queue;
-  private final Executor replicaThread;
+  private final Executor executionStage;
   private final int minTaskEntryCount;
 
   // Used on the replica thread.
@@ -27,7 +27,7 @@ final class EntryHasher {
   EntryHasher(RecentEntries entries, SegmentLayout layout, StorageThreads threads) {
     this.entries = entries;
     queue = threads.createQueue(StorageThreads.HASHING_QUEUE_NAME);
-    replicaThread = threads.replicaThread();
+    executionStage = threads.executionStage();
     minTaskEntryCount = MIN_TASK_BLOCK_COUNT << layout.blockLevel();
   }
 
@@ -53,7 +53,7 @@ final class EntryHasher {
     queue.submit(
         () -> {
           TreeHead head = entries.hashEntries(size).getTreeHead();
-          replicaThread.execute(
+          executionStage.execute(
               () -> {
                 pendingCallbackCount--;
                 callback.accept(head);

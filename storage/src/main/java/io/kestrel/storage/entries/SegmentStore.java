@@ -49,7 +49,7 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
   private final SegmentFiles files;
   private final PinnedNodes pinnedNodes;
   private final WriteQueue writeQueue;
-  private final Executor replicaThread;
+  private final Executor executionStage;
   private final AtomicBoolean isWriteQueued = new AtomicBoolean();
 
   /** Counts the steps that may have refuted entries of which no file was left. */
@@ -78,7 +78,7 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
     files = new SegmentFiles(directory, layout, threads.diskLoad());
     pinnedNodes = new PinnedNodes(directory);
     writeQueue = threads.createQueue("entries");
-    replicaThread = threads.replicaThread();
+    executionStage = threads.executionStage();
     writeThresholdBytes = recentBytes / 16;
   }
 
@@ -169,7 +169,7 @@ public final class SegmentStore implements EntryStore, AutoCloseable {
   @Override
   public void flush(Runnable onDurable) {
     submitFlush();
-    writeQueue.submit(() -> replicaThread.execute(onDurable));
+    writeQueue.submit(() -> executionStage.execute(onDurable));
   }
 
   @Override

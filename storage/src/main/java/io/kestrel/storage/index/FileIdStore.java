@@ -59,7 +59,7 @@ public final class FileIdStore implements IdStore, AutoCloseable {
   private final RunBuilder builder;
   private final SecondFilterFiles secondFilters;
   private final WriteQueue stateQueue;
-  private final Executor replicaThread;
+  private final Executor executionStage;
 
   /** The position of the next append. Only the replica thread uses it. */
   private long size;
@@ -80,7 +80,7 @@ public final class FileIdStore implements IdStore, AutoCloseable {
     builder = new RunBuilder(catalog, layout, nodes, hashSeed);
     secondFilters = new SecondFilterFiles(directory);
     stateQueue = threads.createQueue("id-index");
-    replicaThread = threads.replicaThread();
+    executionStage = threads.executionStage();
   }
 
   @Override
@@ -373,7 +373,7 @@ public final class FileIdStore implements IdStore, AutoCloseable {
   @Override
   public void writeState(byte[] state, Runnable onDurable) {
     submitState(state);
-    stateQueue.submit(() -> replicaThread.execute(onDurable));
+    stateQueue.submit(() -> executionStage.execute(onDurable));
   }
 
   @Override

@@ -47,7 +47,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
   private final LogWriter writer;
   private final DurableAddressFile durableAddressFile;
   private final WriteQueue writeQueue;
-  private final Executor replicaThread;
+  private final Executor orderingStage;
 
   /** A file takes no more records from this offset, so that most fit in its allocated size. */
   private final int rotationOffset;
@@ -97,7 +97,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
     writer = new LogWriter(files, threads.createQueue("log-files"), threads.diskLoad());
     durableAddressFile = new DurableAddressFile(parent);
     writeQueue = threads.createQueue("log");
-    replicaThread = threads.replicaThread();
+    orderingStage = threads.orderingStage();
     rotationOffset = fileBytes - fileBytes / 16;
   }
 
@@ -176,7 +176,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
     if (addCallback(onDurable)) {
       startCommit();
     } else {
-      replicaThread.execute(onDurable);
+      orderingStage.execute(onDurable);
     }
   }
 
@@ -287,7 +287,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
       // Submitted under the lock, so that a later sync's callback cannot overtake these.
       List<Runnable> callbacks = group.callbacks();
       if (!callbacks.isEmpty()) {
-        replicaThread.execute(() -> callbacks.forEach(Runnable::run));
+        orderingStage.execute(() -> callbacks.forEach(Runnable::run));
       }
       writeThresholdBytes =
           callbacks.isEmpty() ? WRITE_THRESHOLD_BYTES : DEFERRED_WRITE_THRESHOLD_BYTES;

@@ -7,6 +7,7 @@ import io.kestrel.core.merge.MergeProtocol;
 import io.kestrel.core.replica.Replica;
 import io.kestrel.core.replica.ReplicaStatus;
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.stage.StageRuntime;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.batch.CertifiedBatch;
@@ -23,6 +24,7 @@ import io.kestrel.testkit.emulation.IsolatableApi;
 import io.kestrel.testkit.emulation.SteppedClock;
 import io.kestrel.testkit.emulation.SyncDelay;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +37,7 @@ final class ReplicaAgent implements ServerHooks {
   private final MergeProtocol.Factory mergeProtocol;
   private Impairments impairments;
   private @Nullable EmulatedNetwork network;
-  private @Nullable SteppedClock clock;
+  private final AtomicLong clockOffsetMillis = new AtomicLong();
   private @Nullable IsolatableApi api;
   private @Nullable EntryStore entries;
   private @Nullable Replica replica;
@@ -61,20 +63,16 @@ final class ReplicaAgent implements ServerHooks {
   }
 
   @Override
+  public StageRuntime decorateStage(StageRuntime runtime) {
+    return runtime.withScheduler(new SteppedClock(runtime.scheduler(), clockOffsetMillis::get));
+  }
+
+  @Override
   public Environment decorateEnvironment(Environment environment, ReplicaStorage storage) {
     entries = storage.entries();
     network = new EmulatedNetwork(environment.network(), environment.scheduler());
-    clock = new SteppedClock(environment.scheduler());
     applyImpairments();
-    Environment emulated =
-        new Environment(
-            clock,
-            environment.workers(),
-            network,
-            environment.random(),
-            environment.signatureScheme(),
-            environment.diagnostics());
-    return liar.decorateEnvironment(emulated, storage);
+    return liar.decorateEnvironment(environment.withNetwork(network), storage);
   }
 
   @Override
@@ -136,7 +134,7 @@ final class ReplicaAgent implements ServerHooks {
 
   private void applyImpairments() {
     requireNonNull(network).setConditions(impairments.links());
-    requireNonNull(clock).setOffsetMillis(impairments.clockOffsetMillis());
+    clockOffsetMillis.set(impairments.clockOffsetMillis());
     liar.setBehaviors(impairments.behaviors());
     if (api != null) {
       api.setIsolated(impairments.links().isolated());

@@ -7,6 +7,7 @@ import io.kestrel.storage.DirectoryStorage;
 import io.kestrel.storage.StorageSettings;
 import io.kestrel.storage.archive.ObjectStore;
 import io.kestrel.storage.disk.Directory;
+import io.kestrel.storage.disk.DiskLoad;
 import io.kestrel.storage.disk.StorageThreads;
 import io.kestrel.storage.entries.SegmentLayout;
 import io.kestrel.storage.index.RunLayout;
@@ -32,12 +33,12 @@ public final class SimulatedStorage {
    * the calling store method.
    *
    * @param diskThread runs one write or sync per task, after any delay and in any order
-   * @param replicaThread runs durability callbacks and hashing tasks, in order
+   * @param callbackThread runs durability callbacks and hashing tasks, in order
    */
   public static ReplicaStorage open(
       SimulatedDisk disk,
       Executor diskThread,
-      Executor replicaThread,
+      Executor callbackThread,
       SignatureScheme scheme,
       RandomGenerator random) {
     return open(
@@ -45,18 +46,20 @@ public final class SimulatedStorage {
         _ -> new SimulatedObjectStore(),
         disk,
         diskThread,
-        replicaThread,
+        callbackThread,
+        callbackThread,
         scheme,
         random);
   }
 
-  /** Does the same with another layout of the ID runs, and the stores of archives. */
+  /** Does the same with another layout of the ID runs, the stores of archives, and two stages. */
   public static ReplicaStorage open(
       RunLayout runLayout,
       Function<ArchiveLocation, ObjectStore> objectStores,
       SimulatedDisk disk,
       Executor diskThread,
-      Executor replicaThread,
+      Executor orderingStage,
+      Executor executionStage,
       SignatureScheme scheme,
       RandomGenerator random) {
     Directory root = disk.getRoot();
@@ -65,8 +68,11 @@ public final class SimulatedStorage {
             new StorageSettings(
                 SETTINGS.logFileBytes(), SETTINGS.layout(), SETTINGS.recentEntryBytes(), runLayout),
             new StorageThreads(
-                name -> name.equals(StorageThreads.HASHING_QUEUE_NAME) ? replicaThread : diskThread,
-                replicaThread),
+                name ->
+                    name.equals(StorageThreads.HASHING_QUEUE_NAME) ? executionStage : diskThread,
+                orderingStage,
+                executionStage,
+                new DiskLoad(() -> 0, () -> 0)),
             objectStores,
             scheme,
             random)

@@ -2,18 +2,16 @@ package io.kestrel.testkit.emulation;
 
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.function.LongSupplier;
 
-/** A scheduler whose wall clock has an adjustable offset. Used on the replica thread. */
+/** A scheduler whose wall clock has an adjustable offset. */
 public final class SteppedClock implements Scheduler {
   private final Scheduler scheduler;
-  private long offsetMillis;
+  private final LongSupplier offsetMillis;
 
-  public SteppedClock(Scheduler scheduler) {
+  public SteppedClock(Scheduler scheduler, LongSupplier offsetMillis) {
     this.scheduler = scheduler;
-  }
-
-  public void setOffsetMillis(long newOffsetMillis) {
-    offsetMillis = newOffsetMillis;
+    this.offsetMillis = offsetMillis;
   }
 
   @Override
@@ -23,7 +21,7 @@ public final class SteppedClock implements Scheduler {
 
   @Override
   public long getWallClockMillis() {
-    return scheduler.getWallClockMillis() + offsetMillis;
+    return scheduler.getWallClockMillis() + offsetMillis.getAsLong();
   }
 
   @Override

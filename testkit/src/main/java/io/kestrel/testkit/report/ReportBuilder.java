@@ -1,6 +1,6 @@
 package io.kestrel.testkit.report;
 
-import io.kestrel.core.runtime.Stage;
+import io.kestrel.core.runtime.TimedStep;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.server.monitoring.DurationTotal;
 import io.kestrel.testkit.check.HistoryChecker;
@@ -81,7 +81,7 @@ public final class ReportBuilder {
 
   private static Map<String, Double> computeMeansMillis(Map<String, DurationTotal> totals) {
     Map<String, Double> means = new LinkedHashMap<>();
-    for (Stage stage : Stage.values()) {
+    for (TimedStep stage : TimedStep.values()) {
       DurationTotal total = totals.get(stage.getLabel());
       if (total != null && total.count() > 0) {
         means.put(stage.getLabel(), total.sumNanos() / 1e6 / total.count());

@@ -2,7 +2,7 @@ package io.kestrel.testkit.report;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.kestrel.core.runtime.Stage;
+import io.kestrel.core.runtime.TimedStep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -92,7 +92,7 @@ public final class ReportTables {
     List<List<String>> rows = new ArrayList<>();
     rows.add(
         Stream.concat(Stream.of("stage, mean ms"), report.stagesMs().keySet().stream()).toList());
-    for (Stage stage : Stage.values()) {
+    for (TimedStep stage : TimedStep.values()) {
       Stream<String> cells =
           report.stagesMs().values().stream()
               .map(means -> formatDecimal(means.getOrDefault(stage.getLabel(), 0.0)));

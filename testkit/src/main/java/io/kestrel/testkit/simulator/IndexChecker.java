@@ -1,7 +1,7 @@
 package io.kestrel.testkit.simulator;
 
-import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.replica.Replica;
+import io.kestrel.core.stage.IndexCoverage;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.ledger.Bank;
 import io.kestrel.protocol.entry.Entry;

@@ -1,12 +1,15 @@
 package io.kestrel.testkit.simulator;
 
 import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.stage.StageId;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -15,20 +18,21 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** One run of a program: its thread, timers and workers. It can be paused, and killed for good. */
+/**
+ * One run of a program, which can be paused, and killed for good. A replica uses all its stages. As
+ * a {@link Scheduler}, it is its main thread, which runs ordering.
+ */
 public final class SimulatedProcess implements Scheduler, Workers {
   /** The wall clock at virtual time 0: 2027-01-01T00:00:00Z. */
   static final long START_MILLIS = 1_798_761_600_000L;
-
-  private static final long MAX_VERIFICATION_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-  private static final long MAX_READ_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
-  private static final long MAX_MAINTENANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   private final EventQueue events;
   private final RandomGenerator random;
   private final Consumer<RuntimeException> onFailure;
   private final List<Runnable> deferred = new ArrayList<>();
   private final Deque<Runnable> runQueue = new ArrayDeque<>();
+  private final Map<StageId, SimulatedStage> stages = new EnumMap<>(StageId.class);
+  private @Nullable SimulatedStage runningStage;
   private long meanTaskNanos;
   private boolean busy;
   private long maxHeapBytes = Workers.super.getMaxHeapBytes();
@@ -47,6 +51,15 @@ public final class SimulatedProcess implements Scheduler, Workers {
     this.onFailure = onFailure;
   }
 
+  public SimulatedStage getStage(StageId stage) {
+    return stages.computeIfAbsent(stage, _ -> new SimulatedStage(this, events, random));
+  }
+
+  /** Returns the stage whose task is running, or null. */
+  @Nullable SimulatedStage findRunningStage() {
+    return runningStage;
+  }
+
   public boolean isAlive() {
     return alive;
   }
@@ -62,11 +75,13 @@ public final class SimulatedProcess implements Scheduler, Workers {
     if (!paused) {
       List<Runnable> tasks = List.copyOf(deferred);
       deferred.clear();
-      tasks.forEach(this::runTask);
+      tasks.forEach(this::runOnCore);
     }
   }
 
-  /** Makes each task occupy the thread for an exponentially distributed time. Later tasks queue. */
+  /**
+   * Makes each task occupy the only core for an exponentially distributed time. Later tasks queue.
+   */
   void setMeanTaskNanos(long nanos) {
     meanTaskNanos = nanos;
   }
@@ -84,6 +99,10 @@ public final class SimulatedProcess implements Scheduler, Workers {
     archiveDelayNanos = delayNanos;
   }
 
+  long getArchiveDelayNanos() {
+    return archiveDelayNanos.getAsLong();
+  }
+
   void setCheckCostFactor(IntSupplier factor) {
     checkCostFactor = factor;
   }
@@ -97,10 +116,25 @@ public final class SimulatedProcess implements Scheduler, Workers {
     clockOffsetMillis = offsetMillis;
   }
 
-  /**
-   * Runs {@code task} on the process's thread now, later if it is paused, and never if it is dead.
-   */
+  /** Runs {@code task} on the main thread now, later if it is paused, and never if it is dead. */
   public void runTask(Runnable task) {
+    getStage(StageId.ORDERING).runTask(task);
+  }
+
+  void runOnCore(@Nullable SimulatedStage stage, Runnable task) {
+    runOnCore(
+        () -> {
+          SimulatedStage outerStage = runningStage;
+          runningStage = stage;
+          try {
+            task.run();
+          } finally {
+            runningStage = outerStage;
+          }
+        });
+  }
+
+  private void runOnCore(Runnable task) {
     if (alive && paused) {
       deferred.add(task);
     } else if (alive && busy) {
@@ -121,7 +155,7 @@ public final class SimulatedProcess implements Scheduler, Workers {
   private void runQueuedTasks() {
     busy = false;
     while (!busy && !runQueue.isEmpty()) {
-      runTask(runQueue.remove());
+      runOnCore(runQueue.remove());
     }
   }
 
@@ -137,51 +171,17 @@ public final class SimulatedProcess implements Scheduler, Workers {
 
   @Override
   public Cancellable schedule(long delayNanos, Runnable task) {
-    Timer timer = new Timer(task);
-    events.schedule(delayNanos, () -> runTask(timer));
-    return timer;
+    return getStage(StageId.ORDERING).schedule(delayNanos, task);
   }
 
-  /** The task and its result are separate events, so other events can come between them. */
+  /** Runs {@code task} outside all stages, like a worker or a disk's thread. */
+  void scheduleInBackground(long delayNanos, Runnable task) {
+    events.schedule(delayNanos, () -> runOnCore(null, task));
+  }
+
   @Override
   public <T> void submit(Pool pool, Supplier<T> task, Consumer<T> onResult) {
-    long maxNanos =
-        switch (pool) {
-          case VERIFICATION, CERTIFICATES -> MAX_VERIFICATION_NANOS;
-          case READS, CLIENT_READS -> MAX_READ_NANOS;
-          case MAINTENANCE, ARCHIVE_READS, ARCHIVE_MAINTENANCE, ARCHIVE_PROBES ->
-              MAX_MAINTENANCE_NANOS;
-        };
-    boolean usesArchive =
-        pool == Pool.ARCHIVE_READS
-            || pool == Pool.ARCHIVE_MAINTENANCE
-            || pool == Pool.ARCHIVE_PROBES;
-    schedule(
-        random.nextLong(maxNanos / 2) + (usesArchive ? archiveDelayNanos.getAsLong() : 0),
-        () -> {
-          T result = task.get();
-          schedule(random.nextLong(maxNanos / 2), () -> onResult.accept(result));
-        });
-  }
-
-  private static final class Timer implements Runnable, Cancellable {
-    private @Nullable Runnable task;
-
-    Timer(Runnable task) {
-      this.task = task;
-    }
-
-    @Override
-    public void run() {
-      if (task != null) {
-        task.run();
-      }
-    }
-
-    @Override
-    public void cancel() {
-      task = null;
-    }
+    getStage(StageId.ORDERING).submit(pool, task, onResult);
   }
 
   void setMaxHeapBytes(long heapBytes) {

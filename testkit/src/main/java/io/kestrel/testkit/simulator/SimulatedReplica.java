@@ -9,6 +9,8 @@ import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.replica.Replica;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.PinnedConfiguration;
+import io.kestrel.core.stage.StageId;
+import io.kestrel.core.stage.StageRuntime;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.batch.BatchHeader;
@@ -25,7 +27,9 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -225,6 +229,32 @@ public final class SimulatedReplica {
     }
   }
 
+  /**
+   * Delays the other stages' messages to {@code stage} of the running process, by up to so much.
+   */
+  public void setStageDelay(StageId stage, Duration maxDelay) {
+    if (running != null) {
+      running.process().getStage(stage).setExtraInboxDelayNanos(maxDelay.toNanos());
+    }
+  }
+
+  /** Makes each task of {@code stage} of the running process take {@code meanDuration}. */
+  public void setStageTaskDuration(StageId stage, Duration meanDuration) {
+    if (running != null) {
+      running.process().getStage(stage).setMeanTaskNanos(meanDuration.toNanos());
+    }
+  }
+
+  /** Stops the thread of {@code stage} of the running process, until it is cancelled. */
+  public Cancellable stallStage(StageId stage) {
+    if (running == null) {
+      return () -> {};
+    }
+    SimulatedStage stalled = running.process().getStage(stage);
+    stalled.setStalled(true);
+    return () -> stalled.setStalled(false);
+  }
+
   /** Lets the machine run for only 5 ms after each random pause, until it is cancelled. */
   public Cancellable starveCpu(Duration maxPause) {
     return startPauses(
@@ -373,19 +403,30 @@ public final class SimulatedReplica {
                     simulation.getArchives()::getStore,
                     disk,
                     task ->
-                        process.schedule(
+                        process.scheduleInBackground(
                             extraSyncNanos / 2
                                 + random.nextLong(MAX_DISK_DELAY_NANOS * diskDelayFactor),
                             () -> runDiskTask(process, task)),
                     task -> process.schedule(0, task),
+                    task -> process.getStage(StageId.EXECUTION).schedule(0, task),
                     FastSignatureScheme.INSTANCE,
                     random)));
     Diagnostics diagnostics = simulation.getLog().createDiagnostics(getName());
     SimulatedNetwork.Endpoint endpoint =
         simulation.getNetwork().createEndpoint(host, member, process, diagnostics);
+    Map<StageId, StageRuntime> runtimes = new EnumMap<>(StageId.class);
+    for (StageId stage : StageId.values()) {
+      runtimes.put(stage, hooks.decorateStage(process.getStage(stage).getRuntime()));
+    }
+    StageRuntime ordering = Objects.requireNonNull(runtimes.get(StageId.ORDERING));
     Environment environment =
         new Environment(
-            process, process, endpoint, random, FastSignatureScheme.INSTANCE, diagnostics);
+            ordering.scheduler(),
+            ordering.workers(),
+            endpoint,
+            random,
+            FastSignatureScheme.INSTANCE,
+            diagnostics);
     Replica replica =
         new Replica(
             simulation.getGenesis(),
@@ -396,6 +437,7 @@ public final class SimulatedReplica {
                 batchInterval,
                 simulation.usesAcceptanceVotes(this)),
             hooks.decorateEnvironment(CompactProposalNetwork.wrapNetwork(environment), storage),
+            stage -> Objects.requireNonNull(runtimes.get(stage)),
             storage,
             new SimulatedAddressProber(simulation, host, process),
             hooks.getMergeProtocol());
@@ -440,7 +482,7 @@ public final class SimulatedReplica {
 
   private void runDiskTask(SimulatedProcess process, Runnable task) {
     if (diskHung) {
-      process.schedule(Scheduler.TICK_NANOS, () -> runDiskTask(process, task));
+      process.scheduleInBackground(Scheduler.TICK_NANOS, () -> runDiskTask(process, task));
     } else {
       task.run();
     }

@@ -2,7 +2,7 @@ package io.kestrel.testkit.byzantine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.core.pool.ControlMessage;
+import io.kestrel.core.command.ControlMessage;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.command.Command;

@@ -31,6 +31,7 @@ class StoreBacklogTest {
           disk,
           tasks::add,
           tasks::add,
+          tasks::add,
           Ed25519.INSTANCE,
           new Random(1));
 

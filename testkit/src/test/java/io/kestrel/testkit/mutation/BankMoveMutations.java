@@ -19,7 +19,7 @@ final class BankMoveMutations {
             "P4"),
         new Mutation(
             "move: the keys of a void request mark its retry",
-            "core.pool.AdmissionPolicy",
+            "core.admission.AdmissionPolicy",
             "!voidHeightsByBank.containsKey(header.bankId())",
             "true",
             Detector.create(

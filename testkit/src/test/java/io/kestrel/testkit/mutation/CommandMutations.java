@@ -20,7 +20,7 @@ final class CommandMutations {
             "expected: 0"),
         new Mutation(
             "precondition of a removal checked by another cluster",
-            "core.pool.LivenessCheck",
+            "core.command.LivenessCheck",
             "(clusterId == null || clusterId == chains.getOwnClusterId())",
             "(true)",
             Detector.create(

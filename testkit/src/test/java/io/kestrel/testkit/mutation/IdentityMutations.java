@@ -52,7 +52,7 @@ final class IdentityMutations {
             "votes for the old request|P4: "),
         new Mutation(
             "identity: old request after a certified migration",
-            "core.pool.AdmissionPolicy",
+            "core.admission.AdmissionPolicy",
             "header.isLegacy() && migrationHeightsByBank.containsKey(header.bankId())",
             "false",
             Detector.create(

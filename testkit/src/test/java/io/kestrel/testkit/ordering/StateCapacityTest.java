@@ -2,7 +2,7 @@ package io.kestrel.testkit.ordering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.core.pool.StateCapacity;
+import io.kestrel.core.command.StateCapacity;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.batch.Payload;

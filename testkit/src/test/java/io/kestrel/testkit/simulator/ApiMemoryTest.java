@@ -6,9 +6,8 @@ import com.google.protobuf.ByteString;
 import io.kestrel.client.AccountStatement;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Signer;
-import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
-import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.core.stage.StageRuntime;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.FindTransfers;
@@ -172,8 +171,8 @@ final class ApiMemoryTest extends ApiScenario {
     voter.setHooks(
         new ServerHooks() {
           @Override
-          public Environment decorateEnvironment(Environment environment, ReplicaStorage storage) {
-            return withoutHeap(environment);
+          public StageRuntime decorateStage(StageRuntime runtime) {
+            return withoutHeap(runtime);
           }
         });
     voter.kill();
@@ -181,7 +180,7 @@ final class ApiMemoryTest extends ApiScenario {
     simulation.runFor(Duration.ofSeconds(5));
   }
 
-  private static Environment withoutHeap(Environment environment) {
+  private static StageRuntime withoutHeap(StageRuntime runtime) {
     Workers workers =
         (Workers)
             Proxy.newProxyInstance(
@@ -190,14 +189,8 @@ final class ApiMemoryTest extends ApiScenario {
                 (_, method, arguments) ->
                     method.getName().equals("getMaxHeapBytes")
                         ? (Object) 0L
-                        : method.invoke(environment.workers(), arguments));
-    return new Environment(
-        environment.scheduler(),
-        workers,
-        environment.network(),
-        environment.random(),
-        environment.signatureScheme(),
-        environment.diagnostics());
+                        : method.invoke(runtime.workers(), arguments));
+    return runtime.withWorkers(workers);
   }
 
   @Test

@@ -73,7 +73,8 @@ class BackPressureDeadlineTest {
       throws ReflectiveOperationException {
     startNetwork(seed);
     Replica leader = simulation.findLeader((int) (seed % REGION_COUNT)).getReplica();
-    Object throttle = ReviewScenario.readField(leader, "ordering", "requests", "throttle");
+    Object throttle =
+        ReviewScenario.readField(leader, "ordering", "ownChain", "requests", "throttle");
     Method clearBatches = throttle.getClass().getDeclaredMethod("clearBatches");
     leader.addChainListener((_, _, _) -> ReflectionSupport.invokeMethod(clearBatches, throttle));
     throttleOtherRegions();

@@ -3,7 +3,7 @@ package io.kestrel.testkit.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.core.pool.ControlRecordPool;
+import io.kestrel.core.command.ControlRecordPool;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Operation;
@@ -42,7 +42,8 @@ final class CommandPaddingTest extends ApiScenario {
   void leaderThatRepeatsACommandIsReplacedWithinItsBudget() throws ReflectiveOperationException {
     EncodedCommand command = createVariant(0);
     Object queue =
-        ReviewScenario.readField(leader.getReplica(), "ordering", "controlRecords", "commands");
+        ReviewScenario.readField(
+            leader.getReplica(), "ordering", "ownChain", "controlRecords", "commands");
     Method add =
         queue.getClass().getDeclaredMethod("add", Object.class, PublicKey.class, long.class);
     add.setAccessible(true);
@@ -64,7 +65,8 @@ final class CommandPaddingTest extends ApiScenario {
     SimulatedReplica follower = simulation.getReplicas(HOME).getLast();
     ControlRecordPool pool =
         (ControlRecordPool)
-            ReviewScenario.readField(follower.getReplica(), "ordering", "controlRecords");
+            ReviewScenario.readField(
+                follower.getReplica(), "ordering", "ownChain", "controlRecords");
     List<EncodedCommand> variants = IntStream.range(0, 100).mapToObj(this::createVariant).toList();
 
     for (EncodedCommand variant : variants) {

@@ -51,7 +51,8 @@ class ComplaintTest {
     for (int clusterId = 1; clusterId <= 2; clusterId++) {
       for (SimulatedReplica voter : simulation.getReplicas(clusterId)) {
         ((CoordinatorMonitor)
-                ReviewScenario.readField(voter.getReplica(), "ordering", "coordinatorMonitor"))
+                ReviewScenario.readField(
+                    voter.getReplica(), "ordering", "ownChain", "coordinatorMonitor"))
             .preferCluster(SINGAPORE, Duration.ofSeconds(1).toNanos());
       }
       simulation.runFor(Duration.ofSeconds(gapSeconds));

@@ -1,7 +1,6 @@
 package io.kestrel.testkit.simulator;
 
-import io.kestrel.core.runtime.Environment;
-import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.core.stage.StageRuntime;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.server.ServerHooks;
@@ -12,14 +11,8 @@ record FreezableClock(Scheduler delegate, AtomicLong frozenNanos) implements Sch
   static ServerHooks createHooks(AtomicLong frozenNanos) {
     return new ServerHooks() {
       @Override
-      public Environment decorateEnvironment(Environment environment, ReplicaStorage storage) {
-        return new Environment(
-            new FreezableClock(environment.scheduler(), frozenNanos),
-            environment.workers(),
-            environment.network(),
-            environment.random(),
-            environment.signatureScheme(),
-            environment.diagnostics());
+      public StageRuntime decorateStage(StageRuntime runtime) {
+        return runtime.withScheduler(new FreezableClock(runtime.scheduler(), frozenNanos));
       }
     };
   }

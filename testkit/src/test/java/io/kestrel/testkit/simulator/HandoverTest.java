@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.admin.ChangeProgress;
 import io.kestrel.client.admin.ChangeProgress.State;
-import io.kestrel.core.pool.ControlMessage;
+import io.kestrel.core.command.ControlMessage;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;

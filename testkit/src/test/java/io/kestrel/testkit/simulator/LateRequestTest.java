@@ -8,8 +8,8 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.core.chain.ChainStore;
-import io.kestrel.core.merge.MajorityClock;
-import io.kestrel.core.merge.RegionClocks;
+import io.kestrel.core.deadline.MajorityClock;
+import io.kestrel.core.deadline.RegionClocks;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.ResultCode;
@@ -411,7 +411,10 @@ class LateRequestTest {
     simulation.runFor(Duration.ofSeconds(70));
     Object liarClocks =
         ReviewScenario.readField(
-            requireNonNull(simulation.findLeader(homeId)).getReplica(), "ordering", "regionClocks");
+            requireNonNull(simulation.findLeader(homeId)).getReplica(),
+            "ordering",
+            "ownChain",
+            "regionClocks");
     for (Object clock :
         ((Map<?, ?>) ReviewScenario.readField(liarClocks, "clocksByVoter")).values()) {
       ReviewScenario.getAccessibleField(clock, "maxOffsetMillis").setLong(clock, 0);
@@ -421,7 +424,8 @@ class LateRequestTest {
 
     MajorityClock clock =
         (MajorityClock)
-            ReviewScenario.readField(voter.getReplica(), "ordering", "requests", "majorityClock");
+            ReviewScenario.readField(
+                voter.getReplica(), "ordering", "ownChain", "requests", "majorityClock");
     assertThat(
             clock.computeMaxTimeMillis(
                 simulation.getGenesis().getTopology(), MajorityClock.MAX_SAMPLE_COUNT))
@@ -496,7 +500,8 @@ class LateRequestTest {
     PublicKey foreignVoter = simulation.getReplicas(1).getFirst().getMember().identityKey();
     byte[] query = new ByteWriter().writeBoolean(true).writeLong(0).writeLong(0).toByteArray();
     RegionClocks clocks =
-        (RegionClocks) ReviewScenario.readField(learner.getReplica(), "ordering", "regionClocks");
+        (RegionClocks)
+            ReviewScenario.readField(learner.getReplica(), "ordering", "ownChain", "regionClocks");
 
     assertThat(simulation.getVoters(homeId)).doesNotContain(learner);
     assertThatCode(() -> clocks.onMessage(foreignVoter, query)).doesNotThrowAnyException();
@@ -785,7 +790,7 @@ class LateRequestTest {
     Map<?, ?> requests =
         (Map<?, ?>)
             ReviewScenario.readField(
-                liar.getReplica(), "ordering", "requests", "table", "requests");
+                liar.getReplica(), "ordering", "ownChain", "requests", "table", "requests");
 
     for (Object pending : requests.values()) {
       ((Collection<?>) ReviewScenario.readField(pending, "deadlines", "deadlines")).clear();

@@ -2,7 +2,7 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.core.pool.ControlRecordPool;
+import io.kestrel.core.command.ControlRecordPool;
 import io.kestrel.core.runtime.ForwardingListener;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.NetworkListener;
@@ -35,7 +35,8 @@ class RateLimitedReportTest extends ReviewScenario {
     liar = simulation.getReplicas(SINGAPORE).getFirst();
     liars.put(liar, (environment, _) -> new ProofIgnoringNetwork(environment.network()));
     simulation.start();
-    var pool = (ControlRecordPool) readField(liar.getReplica(), "ordering", "controlRecords");
+    var pool =
+        (ControlRecordPool) readField(liar.getReplica(), "ordering", "ownChain", "controlRecords");
     for (int count = 0; count < REKEY_BURST_COUNT; count++) {
       PrivateKey key = PrivateKey.generate(simulation.getRandom());
       liar.getStorage().epochKeys().add(List.of(key));

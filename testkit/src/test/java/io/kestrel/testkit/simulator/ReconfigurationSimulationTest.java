@@ -7,7 +7,7 @@ import io.kestrel.client.CommandReceipt;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Signer;
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.core.pool.ControlMessage;
+import io.kestrel.core.command.ControlMessage;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.codec.ByteReader;

@@ -2,9 +2,8 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
-import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.core.stage.StageRuntime;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.GetDirectory;
 import io.kestrel.protocol.api.ListRegistry;
@@ -91,7 +90,7 @@ final class RegistryReadTest extends ApiScenario {
     voter.setHooks(
         new ServerHooks() {
           @Override
-          public Environment decorateEnvironment(Environment environment, ReplicaStorage storage) {
+          public StageRuntime decorateStage(StageRuntime runtime) {
             Workers workers =
                 (Workers)
                     Proxy.newProxyInstance(
@@ -101,15 +100,9 @@ final class RegistryReadTest extends ApiScenario {
                           if (arguments != null && arguments[0] == Workers.Pool.CLIENT_READS) {
                             readTaskCount++;
                           }
-                          return method.invoke(environment.workers(), arguments);
+                          return method.invoke(runtime.workers(), arguments);
                         });
-            return new Environment(
-                environment.scheduler(),
-                workers,
-                environment.network(),
-                environment.random(),
-                environment.signatureScheme(),
-                environment.diagnostics());
+            return runtime.withWorkers(workers);
           }
         });
     voter.kill();

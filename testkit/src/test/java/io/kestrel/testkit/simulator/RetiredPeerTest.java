@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
-import org.junit.platform.commons.support.ReflectionSupport;
 
 final class RetiredPeerTest extends MembershipScenario {
   private static final long REQUEST_ID = 1L << 40;
@@ -104,15 +103,8 @@ final class RetiredPeerTest extends MembershipScenario {
     saveTransfer(SAO_PAULO);
     Replica replica = getLeader(FRANKFURT).getReplica();
     BatchExchange exchange =
-        (BatchExchange)
-            ReflectionSupport.tryToReadFieldValue(
-                    Replica.class.getDeclaredField("exchange"), replica)
-                .get();
-    ChainStore chains =
-        (ChainStore)
-            ReflectionSupport.tryToReadFieldValue(
-                    BatchExchange.class.getDeclaredField("chains"), exchange)
-                .get();
+        (BatchExchange) ReviewScenario.readField(replica, "ordering", "exchange");
+    ChainStore chains = (ChainStore) ReviewScenario.readField(replica, "state", "chains");
 
     chains.prune(ChainHeights.EMPTY, clusterId -> clusterId == SAO_PAULO);
 

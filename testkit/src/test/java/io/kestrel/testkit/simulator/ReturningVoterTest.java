@@ -234,7 +234,8 @@ class ReturningVoterTest extends MembershipScenario {
   private static boolean isPooled(SimulatedReplica voter, Transfer transfer)
       throws ReflectiveOperationException {
     Object table =
-        ReviewScenario.readField(voter.getReplica(), "ordering", "requests", "table", "requests");
+        ReviewScenario.readField(
+            voter.getReplica(), "ordering", "ownChain", "requests", "table", "requests");
     for (Object pending : ((Map<?, ?>) table).values()) {
       Request request = ((PendingRequest) pending).request;
       if (IntStream.range(0, request.getTransferCount())

@@ -2,7 +2,7 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.core.runtime.Stage;
+import io.kestrel.core.runtime.TimedStep;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,7 +23,7 @@ class StageDurationTest {
     }
     simulation.finish(TIMEOUT);
 
-    for (Stage stage : List.of(Stage.GLOBAL_ORDER, Stage.IMPORT_WAIT)) {
+    for (TimedStep stage : List.of(TimedStep.GLOBAL_ORDER, TimedStep.IMPORT_WAIT)) {
       assertThat(simulation.getLog().getMaxDuration(stage.getLabel()))
           .as("maximum duration of stage=%s", stage)
           .isPositive()

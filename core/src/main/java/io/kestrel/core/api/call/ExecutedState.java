@@ -1,12 +1,12 @@
 package io.kestrel.core.api.call;
 
+import io.kestrel.core.admission.WriteAvailability;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.MergeRules;
-import io.kestrel.core.pool.Refusal;
-import io.kestrel.core.pool.WriteAvailability;
 import io.kestrel.core.proposal.BatchPacer;
+import io.kestrel.core.stage.Refusal;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.Ledger;

@@ -1,7 +1,7 @@
 package io.kestrel.core.api.call;
 
-import io.kestrel.core.pool.Refusal;
-import io.kestrel.core.pool.RefusalCode;
+import io.kestrel.core.stage.Refusal;
+import io.kestrel.core.stage.RefusalCode;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 

@@ -4,7 +4,7 @@ import io.kestrel.core.api.call.Call;
 import io.kestrel.core.api.call.CallException;
 import io.kestrel.core.api.call.Failures;
 import io.kestrel.core.api.read.ReadSteps;
-import io.kestrel.core.pool.LivenessCheck;
+import io.kestrel.core.command.LivenessCheck;
 import io.kestrel.ledger.Bank;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ErrorCode;

@@ -5,7 +5,7 @@ import io.kestrel.core.api.call.CallException;
 import io.kestrel.core.api.call.ExecutedState;
 import io.kestrel.core.api.proof.ProofPage;
 import io.kestrel.core.api.session.Permissions;
-import io.kestrel.core.pool.IndexCoverage;
+import io.kestrel.core.stage.IndexCoverage;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.ledger.Account;

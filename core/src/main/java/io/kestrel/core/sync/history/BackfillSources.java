@@ -2,9 +2,9 @@ package io.kestrel.core.sync.history;
 
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.chain.LeaderLocator;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.merge.CutExecutor;
-import io.kestrel.core.pool.LeaderLocator;
 import io.kestrel.core.runtime.TokenBucket;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;

@@ -1,7 +1,7 @@
 package io.kestrel.core.sync.history;
 
-import io.kestrel.core.pool.IndexCoverage;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.stage.IndexCoverage;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.core.sync.request.RequestOutcome;
