@@ -20,6 +20,12 @@ final class BankTable {
 
   private long moveCount;
 
+  /** The last view, or null if the set of bank IDs may have changed since. */
+  private @Nullable BankView view;
+
+  /** Whether a bank of {@link #view} has been replaced. */
+  private boolean isViewStale;
+
   long getMoveCount() {
     return moveCount;
   }
@@ -50,14 +56,27 @@ final class BankTable {
     return List.copyOf(banks);
   }
 
+  /** Returns the same instance until a bank changes. */
+  BankView getView() {
+    if (view == null) {
+      view = BankView.create(banks);
+    } else if (isViewStale) {
+      view = view.withBanks(banks);
+    }
+    isViewStale = false;
+    return view;
+  }
+
   /** Adds {@code bank}, or replaces the one with its ID. */
   void putBank(Bank bank) {
     int row = rows.findRow(bank.bankId());
     if (row == RowTable.NO_ROW) {
       rows.setValue(rows.addRow(bank.bankId()), LAST_POSITION, Entry.NO_POSITION);
       banks.add(bank);
+      view = null;
     } else {
       moveCount += bank.homeGeneration() - banks.set(row, bank).homeGeneration();
+      isViewStale = true;
     }
     indexKeys(bank);
   }
@@ -65,12 +84,14 @@ final class BankTable {
   void replaceSuspensions(Suspension current, Suspension replacement) {
     banks.replaceAll(
         bank -> bank.suspension() == current ? bank.withSuspension(replacement) : bank);
+    isViewStale = true;
   }
 
   /** Replaces all banks; the caller resets {@link #rows} to match. */
   void replaceBanks(List<Bank> newBanks) {
     banks.clear();
     banks.addAll(newBanks);
+    view = null;
     moveCount = banks.stream().mapToLong(Bank::homeGeneration).sum();
     keys.clear();
     banks.forEach(this::indexKeys);

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The directory's entries, with an index of their agents. */
 final class DirectoryTable {
@@ -40,6 +42,9 @@ final class DirectoryTable {
   private long revision;
   private int itemCount;
 
+  /** The result of {@link #getItemCounts}, or null after a change. */
+  private @Nullable Map<Integer, Integer> itemCountsByBankId;
+
   long getRevision() {
     return revision;
   }
@@ -53,12 +58,24 @@ final class DirectoryTable {
     return entry == null ? 0 : entry.countItems();
   }
 
+  /** Returns {@link #countItems} by bank ID, as the same immutable map until an entry changes. */
+  Map<Integer, Integer> getItemCounts() {
+    if (itemCountsByBankId == null) {
+      itemCountsByBankId =
+          entriesByBankId.values().stream()
+              .collect(
+                  Collectors.toUnmodifiableMap(DirectoryEntry::bankId, DirectoryEntry::countItems));
+    }
+    return itemCountsByBankId;
+  }
+
   Collection<DirectoryEntry> listEntries(int firstBankId) {
     return Collections.unmodifiableCollection(entriesByBankId.tailMap(firstBankId).values());
   }
 
   /** Applies the command at {@code position}. After a rejection, the caller restores an image. */
   void replaceEntry(DirectoryEntry entry, long position) {
+    itemCountsByBankId = null;
     DirectoryEntry previous = entriesByBankId.remove(entry.bankId());
     if (previous != null) {
       previous.agents().forEach(bankIdsByAgent::remove);
@@ -87,6 +104,7 @@ final class DirectoryTable {
   }
 
   void restore(Image image) {
+    itemCountsByBankId = null;
     entriesByBankId.clear();
     bankIdsByAgent.clear();
     itemCount = 0;

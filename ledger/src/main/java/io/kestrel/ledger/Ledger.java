@@ -26,29 +26,20 @@ import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.Recovery;
 import io.kestrel.protocol.genesis.RecoverySignatures;
-import io.kestrel.protocol.genesis.Rules;
-import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
-import io.kestrel.protocol.membership.Member;
-import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.RequestHeader;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Executes ordered batches and appends their entries. The state is a function of the genesis and
- * the entries alone, so an auditor can replay it. Confined to the replica thread; the values that
- * it returns are immutable.
+ * the entries alone, so an auditor can replay it. Confined to one thread; the values that it
+ * returns are immutable.
  */
-public final class Ledger {
-  /** The most by which one region's fast clocks can shorten a deadline. */
-  private static final long MAX_LEAD_MILLIS = 2000;
-
+public final class Ledger extends LedgerReader {
   /** Bounds the time that expiries add to a cut. */
   static final int MAX_EXPIRIES_PER_CUT = 512;
 
@@ -146,26 +137,9 @@ public final class Ledger {
     return firstPosition;
   }
 
-  /** Returns the sum of all banks' home generations. */
+  @Override
   public long getMoveCount() {
     return registry.banks.getMoveCount();
-  }
-
-  /** Returns whether the bank has moved since the home generation that {@code request} names. */
-  public boolean isVoid(Request request) {
-    Bank bank = getMoveCount() == 0 ? null : findBank(request.getHeader().bankId());
-    return bank != null && request.getHeader().getHomeGeneration() < bank.homeGeneration();
-  }
-
-  /**
-   * Returns what executes of the next batch. The marks of a void request miss the IDs that other
-   * homes have recorded.
-   */
-  public Payload removeVoidRequests(Payload payload) {
-    return getMoveCount() == 0
-        ? payload
-        : payload.withRequests(
-            payload.requests().stream().filter(marked -> !isVoid(marked.request())).toList());
   }
 
   /** Ends a cut. Returns true if the set of clusters changed, which ends the network epoch. */
@@ -192,39 +166,16 @@ public final class Ledger {
   }
 
   /**
-   * Does the same for a batch with {@code timestampMillis}. A replica's command needs that time:
-   * its rate limits count in the chain that orders it, and other chains may be far ahead.
-   */
-  public @Nullable CommandError findCommandError(EncodedCommand encoded, long timestampMillis) {
-    try {
-      Command command =
-          CommandAuthenticator.authenticateCommand(signing, governance, encoded).command();
-      // An operators' command is recorded whatever its result, so it need not run.
-      CommandError error =
-          command.scope() instanceof Scope.ReplicaScope
-              ? findOperationError(command, timestampMillis)
-              : null;
-      return error == null || CommandExecution.isRecorded(command, error) ? null : error;
-    } catch (CommandRejection rejection) {
-      return rejection.toError(0);
-    }
-  }
-
-  /**
    * Returns why the operations of {@code command} would fail now, or null. It ignores the sequence
    * number and needs no signature, so operators can check a command before they collect any.
    */
   public @Nullable CommandError findOperationError(Command command) {
-    return findOperationError(command, latestTimestampMillis);
-  }
-
-  private @Nullable CommandError findOperationError(Command command, long timestampMillis) {
     try {
       CommandAuthenticator.requireRules(governance, command);
     } catch (CommandRejection rejection) {
       return rejection.toError(0);
     }
-    CommandExecution execution = createExecution(command, timestampMillis);
+    CommandExecution execution = createExecution(command, latestTimestampMillis);
     CommandError error = execution.applyOperations();
     execution.rollBack();
     return error;
@@ -338,17 +289,37 @@ public final class Ledger {
     lastCommandNetworkTimeMillis = getRules().recordsNetworkDays() ? reader.readLong() : 0;
   }
 
+  /** Returns the current state without its accounts. Takes constant time unless a bank changed. */
+  public LedgerView createView() {
+    return new LedgerView(this, registry.banks.getView(), registry.directory.getItemCounts());
+  }
+
+  /**
+   * Returns how the open reservations have changed since the last call. The first call, and the
+   * first after {@link #restore}, lists them all. For one consumer only.
+   */
+  public ReservationDelta takeReservationDelta() {
+    return registry.reservations.takeDelta();
+  }
+
+  @Override
+  SigningContext getSigning() {
+    return signing;
+  }
+
+  @Override
+  Governance getGovernance() {
+    return governance;
+  }
+
+  @Override
+  RegistryCounts getRegistryCounts() {
+    return registry.countRows();
+  }
+
+  @Override
   public long getSize() {
     return size;
-  }
-
-  /** Returns the version of the rules under which the next entry executes. */
-  public int getRulesVersion() {
-    return governance.getRulesVersion();
-  }
-
-  public Rules getRules() {
-    return governance.getRules();
   }
 
   public @Nullable Account findAccount(long number) {
@@ -356,30 +327,10 @@ public final class Ledger {
     return row == RowTable.NO_ROW ? null : registry.getAccount(row);
   }
 
-  /**
-   * Returns the estimated time of a batch: the network time, which lags while other regions are
-   * idle, or the batch's own time within {@link #MAX_LEAD_MILLIS} after it. Every earlier deadline
-   * has passed.
-   */
-  public static long estimateTimeMillis(long timestampMillis, long networkTimeMillis) {
-    return Math.clamp(timestampMillis - networkTimeMillis, 0, MAX_LEAD_MILLIS) + networkTimeMillis;
-  }
-
   /** Returns the reservation whose entry is at {@code position} if it is open, otherwise null. */
   public @Nullable Reservation findReservation(long position) {
     int row = registry.reservations.rows.findRow(position);
     return row == RowTable.NO_ROW ? null : registry.reservations.getReservation(row);
-  }
-
-  /** Returns the number of open reservations. */
-  public int getReservationCount() {
-    return registry.reservations.rows.getRowCount();
-  }
-
-  /** Returns whether the bank of {@code request} exists, and may use its format now. */
-  public boolean acceptsFormat(Request request) {
-    Bank bank = findBank(request.getHeader().bankId());
-    return bank != null && bank.acceptsFormat(request.getHeader(), request.getKind(0), getRules());
   }
 
   /** Visits all accounts in the order of opening. */
@@ -389,36 +340,7 @@ public final class Ledger {
     }
   }
 
-  /**
-   * The parts of the state that can grow large. A row is an account, a cap, a reservation, or an
-   * account's total of reservations.
-   */
-  public record StateCounts(
-      long rowCount,
-      long bankCount,
-      long keyCount,
-      long withdrawnHashCount,
-      long directoryItemCount) {}
-
-  public StateCounts countState() {
-    long withdrawnHashCount =
-        Stream.concat(
-                Stream.of(Scope.NETWORK), listClusterIds().stream().map(Scope.RegionScope::new))
-            .flatMap(scope -> Stream.ofNullable(findOperatorState(scope)))
-            .flatMap(state -> state.recentCommands().stream())
-            .mapToLong(command -> command.withdrawnHashes().size())
-            .sum();
-    return new StateCounts(
-        (long) getAccountCount()
-            + registry.limits.rows.getRowCount()
-            + getReservationCount()
-            + registry.accounts.holds.getRowCount(),
-        registry.banks.rows.getRowCount(),
-        registry.banks.getKeyCount(),
-        withdrawnHashCount,
-        registry.directory.getItemCount());
-  }
-
+  @Override
   int countDirectoryItems(int bankId) {
     return registry.directory.countItems(bankId);
   }
@@ -437,11 +359,12 @@ public final class Ledger {
     return new RegistryView(registry, getClusters());
   }
 
+  @Override
   public @Nullable Bank findBank(int bankId) {
     return registry.banks.findBank(bankId);
   }
 
-  /** Returns all banks in the order of admission. */
+  @Override
   public List<Bank> listBanks() {
     return registry.banks.listBanks();
   }
@@ -469,92 +392,9 @@ public final class Ledger {
     return registry.auditors.contains(key);
   }
 
-  /** Returns whether {@code key} is an operator's, of the network or of any listed region. */
-  public boolean isOperator(PublicKey key) {
-    return governance.requireOperatorState(Scope.NETWORK).operators().keys().contains(key)
-        || getClusters().stream()
-            .filter(ClusterState::isListed)
-            .anyMatch(cluster -> cluster.operatorState.operators().keys().contains(key));
-  }
-
-  /** Returns the operators and sequence numbers of the network or a listed region, or null. */
-  public @Nullable OperatorState findOperatorState(Scope scope) {
-    return governance.findOperatorState(scope);
-  }
-
-  public CertifiedRuns getCertifiedRuns() {
-    return governance.getCertifiedRuns();
-  }
-
-  /** Returns every cluster that was ever listed, indexed by cluster ID. */
-  public List<ClusterState> getClusters() {
-    return governance.getClusters();
-  }
-
-  public @Nullable ClusterState findCluster(int clusterId) {
-    return governance.findCluster(clusterId);
-  }
-
-  public @Nullable MemberState findMember(int clusterId, PublicKey identityKey) {
-    ClusterState cluster = findCluster(clusterId);
-    return cluster == null ? null : cluster.findMember(identityKey);
-  }
-
-  /** Returns the IDs of the active and the pending clusters, in ascending order. */
-  public List<Integer> listClusterIds() {
-    return getClusters().stream()
-        .filter(ClusterState::isListed)
-        .map(ClusterState::getClusterId)
-        .toList();
-  }
-
-  /** Returns the voters, learners and retiring members; none if the cluster is not listed. */
-  public List<Member> listMembers(int clusterId) {
-    ClusterState cluster = findCluster(clusterId);
-    return cluster == null
-        ? List.of()
-        : cluster.members.stream().map(MemberState::getMember).toList();
-  }
-
-  /** Returns the executed configuration of a cluster that is or was active. */
-  public Configuration getConfiguration(int clusterId) {
-    return getClusters().get(clusterId).getConfiguration();
-  }
-
-  public @Nullable Configuration findDecidedConfiguration(int clusterId) {
-    ClusterState cluster = findCluster(clusterId);
-    return cluster == null ? null : cluster.findDecidedConfiguration();
-  }
-
-  /** Returns the retired clusters whose banks {@code clusterId} serves, through any successions. */
-  public List<ClusterState> listPredecessors(int clusterId) {
-    List<ClusterState> predecessors = new ArrayList<>();
-    for (ClusterState cluster : getClusters()) {
-      if (cluster.status == ClusterStatus.RETIRED && cluster.successorId == clusterId) {
-        predecessors.addAll(listPredecessors(cluster.getClusterId()));
-        predecessors.add(cluster);
-      }
-    }
-    return predecessors;
-  }
-
-  /** Returns a local counter that changes with each entry but a transfer's, and with a restore. */
+  @Override
   public long getMembershipVersion() {
     return membershipVersion;
-  }
-
-  public Topology getTopology() {
-    return getNetworkEpochs().getLast().topology();
-  }
-
-  /** Returns the topology of {@code networkEpoch}, which must have begun. */
-  public Topology getTopology(int networkEpoch) {
-    return getNetworkEpochs().get(networkEpoch).topology();
-  }
-
-  /** Returns all network epochs so far, indexed by their number. */
-  public List<NetworkEpoch> getNetworkEpochs() {
-    return governance.getNetworkEpochs();
   }
 
   /** Returns whether {@code origin} is in the executed epoch of a cluster of the topology. */
@@ -593,7 +433,7 @@ public final class Ledger {
     size = transfers.appendCreditCopies(size);
   }
 
-  /** Returns whether the last cut reached its limit of expiries. This is no part of the state. */
+  @Override
   public boolean hasExpiryBacklog() {
     return hasExpiryBacklog;
   }

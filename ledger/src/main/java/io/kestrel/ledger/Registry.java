@@ -119,6 +119,19 @@ final class Registry {
     }
   }
 
+  RegistryCounts countRows() {
+    int reservationCount = reservations.rows.getRowCount();
+    return new RegistryCounts(
+        (long) accounts.rows.getRowCount()
+            + limits.rows.getRowCount()
+            + reservationCount
+            + accounts.holds.getRowCount(),
+        reservationCount,
+        banks.rows.getRowCount(),
+        banks.getKeyCount(),
+        directory.getItemCount());
+  }
+
   Image capture() {
     return new Image(
         banks.listBanks(),
@@ -144,6 +157,7 @@ final class Registry {
 
   void restore(Image image) {
     adoptImage(image, RowTable::restore);
+    reservations.discardDelta();
   }
 
   private void adoptImage(Image image, BiConsumer<RowTable, TableImage> resetTable) {

@@ -4,6 +4,7 @@ import io.kestrel.protocol.transfer.CurrencyCodes;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.Map;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The open reservations, by the position of their entry. The rows form a heap in the order of
@@ -32,6 +33,9 @@ final class ReservationTable {
 
   private final BankTable banks;
   private final AccountTable accounts;
+
+  /** The changes since {@link #takeDelta}, or null if the next delta lists every row. */
+  private ReservationDelta.@Nullable Builder delta;
 
   ReservationTable(BankTable banks, AccountTable accounts) {
     this.banks = banks;
@@ -62,16 +66,41 @@ final class ReservationTable {
     rows.setValue(row, LIMIT_DAY, limitDay);
     changeBankCount(row, 1);
     siftUp(row);
+    if (delta != null) {
+      delta.addOpened(position, deadlineMillis);
+    }
   }
 
   /** Removes a reservation, which changes the rows of others. */
   void removeReservation(int row) {
+    if (delta != null) {
+      delta.addClosed(rows.getValue(row, RowTable.KEY));
+    }
     changeBankCount(row, -1);
     rows.removeRow(row);
     if (row < rows.getRowCount()) {
       siftUp(row);
       siftDown(row);
     }
+  }
+
+  /** See {@link Ledger#takeReservationDelta}. */
+  ReservationDelta takeDelta() {
+    boolean replacesAll = delta == null;
+    if (delta == null) {
+      delta = new ReservationDelta.Builder();
+      for (int row = 0; row < rows.getRowCount(); row++) {
+        delta.addOpened(rows.getValue(row, RowTable.KEY), rows.getValue(row, DEADLINE));
+      }
+    }
+    ReservationDelta taken = delta.build(replacesAll);
+    delta = new ReservationDelta.Builder();
+    return taken;
+  }
+
+  /** Makes the next delta list every row. Called after {@link #rows} has been restored. */
+  void discardDelta() {
+    delta = null;
   }
 
   /** Returns whether the deadline of the reservation in row 0 is before {@code timeMillis}. */

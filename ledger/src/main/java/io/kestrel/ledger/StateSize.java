@@ -21,18 +21,18 @@ public final class StateSize {
   /** A command this small always fits, so that a full ledger can still replace a key. */
   private static final int MAX_SMALL_GROWTH_BYTES = 512;
 
-  private final Ledger ledger;
+  private final LedgerReader ledger;
 
-  public StateSize(Ledger ledger) {
+  public StateSize(LedgerReader ledger) {
     this.ledger = ledger;
   }
 
   public long estimateBytes() {
-    Ledger.StateCounts counts = ledger.countState();
+    RegistryCounts counts = ledger.getRegistryCounts();
     return counts.rowCount() * ROW_BYTES
         + counts.bankCount() * BANK_BYTES
         + counts.keyCount() * KEY_BYTES
-        + counts.withdrawnHashCount() * HASH_BYTES
+        + ledger.countWithdrawnHashes() * HASH_BYTES
         + counts.directoryItemCount() * DIRECTORY_ITEM_BYTES;
   }
 

@@ -41,6 +41,7 @@ class SettlementPropertyTest {
   private final List<Long> paymentPositions = new ArrayList<>();
   private final Map<Long, TransferEntry> lastReturns = new HashMap<>();
   private final Map<Long, Long> returnedAmounts = new HashMap<>();
+  private final ReservationDeadlines deadlines = new ReservationDeadlines();
   private SplittableRandom random = new SplittableRandom(0);
 
   static LongStream listSeeds() {
@@ -75,11 +76,23 @@ class SettlementPropertyTest {
         assertThat(driver.getAccount(account).balance()).isEqualTo(model.getBalance(account));
         assertThat(driver.getAccount(account).heldAmount()).isEqualTo(model.getHeldAmount(account));
       }
+      if (step % 3 == 0) {
+        assertDeltasReproduceDeadlines();
+      }
     }
     advanceTime(TimeUnit.DAYS.toMillis(2));
     assertEachKeyIsRecordedOnce();
     ACCOUNTS.forEach(this::assertStatementSumsToBalance);
     driver.assertReproducible();
+  }
+
+  private void assertDeltasReproduceDeadlines() {
+    deadlines.applyDelta(ledger.takeReservationDelta());
+    for (long position : reservationPositions) {
+      Reservation open = ledger.findReservation(position);
+      assertThat(deadlines.findDeadlineMillis(position))
+          .isEqualTo(open == null ? ReservationDeadlines.NOT_OPEN : open.deadlineMillis());
+    }
   }
 
   private void runPayment() {

@@ -10,7 +10,7 @@ final class BankMoveMutations {
     return List.of(
         new Mutation(
             "move: a request of an earlier home generation executes",
-            "ledger.Ledger",
+            "ledger.LedgerReader",
             "request.getHeader().getHomeGeneration() < bank.homeGeneration()",
             "request.getHeader().clusterId() != bank.homeClusterId()",
             Detector.create(
