@@ -3,7 +3,7 @@ package io.kestrel.auditor;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.ProgressBar;
-import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.core.execution.snapshot.Snapshot;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.DecodeException;

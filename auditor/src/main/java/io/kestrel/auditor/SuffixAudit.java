@@ -2,7 +2,7 @@ package io.kestrel.auditor;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.core.execution.snapshot.Snapshot;
 import io.kestrel.ledger.EntryReplayer;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.VerificationException;

@@ -1,10 +1,10 @@
 package io.kestrel.auditor;
 
 import io.kestrel.consensus.AgreementEngines;
-import io.kestrel.core.merge.ExecutionPoint;
+import io.kestrel.core.execution.snapshot.Snapshot;
+import io.kestrel.core.execution.snapshot.SnapshotCertificate;
+import io.kestrel.core.stage.ExecutionPoint;
 import io.kestrel.core.store.EntryStore;
-import io.kestrel.core.sync.snapshot.Snapshot;
-import io.kestrel.core.sync.snapshot.SnapshotCertificate;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.ledger.LedgerSnapshot;
 import io.kestrel.protocol.batch.BatchHeader;

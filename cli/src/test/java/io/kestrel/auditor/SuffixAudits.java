@@ -2,7 +2,7 @@ package io.kestrel.auditor;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.core.execution.snapshot.Snapshot;
 import io.kestrel.ledger.EntryReplayer;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.crypto.Ed25519;

@@ -124,15 +124,15 @@ class MemoryLimitsTest {
     long reservedCount = readLimit("core.sync.request.ResponseQueue.RESERVED_PENDING_COUNT");
     long unknownPeerMessageCount =
         TRAFFIC_CLASS_COUNT * readTransportLimit("maxUnknownPeerCount")
-            + readLimit("core.sync.SyncServer.MAX_UNKNOWN_PEER_PENDING_COUNT")
+            + readLimit("core.execution.sync.SyncServer.MAX_UNKNOWN_PEER_PENDING_COUNT")
             + reservedCount;
     return FAULTY_PEER_COUNT * faultyPeerBytes
         + TRAFFIC_CLASS_COUNT * readTransportLimit("getMaxTotalQueuedBytes")
         + readLimit("server.datagram.DatagramReceiver.MAX_TOTAL_FRAGMENT_COUNT") * datagramBytes
         + LOCAL_PEER_COUNT * readLimit("consensus.FutureMessageBuffer.MAX_BYTES_PER_SENDER")
         + REGION_COUNT * chainBytes
-        + (readLimit("core.sync.SyncServer.MAX_PENDING_COUNT") + reservedCount)
-            * readLimit("core.sync.SyncServer.MAX_ENTRIES_BYTES")
+        + (readLimit("core.execution.sync.SyncServer.MAX_PENDING_COUNT") + reservedCount)
+            * readLimit("core.execution.sync.SyncServer.MAX_ENTRIES_BYTES")
         + unknownPeerMessageCount * readTransportLimit("maxUnknownPeerMessageBytes");
   }
 

@@ -1,6 +1,6 @@
 package io.kestrel.storage;
 
-import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.core.execution.snapshot.Snapshot;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.Ed25519;

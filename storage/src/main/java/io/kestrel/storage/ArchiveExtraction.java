@@ -2,8 +2,8 @@ package io.kestrel.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.core.execution.snapshot.Snapshot;
 import io.kestrel.core.store.ArchiveUnavailableException;
-import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.ledger.EntryReplayer;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.command.HistoryStatement;

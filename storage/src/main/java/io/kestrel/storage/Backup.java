@@ -1,7 +1,7 @@
 package io.kestrel.storage;
 
-import io.kestrel.core.sync.snapshot.Snapshot;
-import io.kestrel.core.sync.snapshot.SnapshotCertificate;
+import io.kestrel.core.execution.snapshot.Snapshot;
+import io.kestrel.core.execution.snapshot.SnapshotCertificate;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.codec.ByteReader;

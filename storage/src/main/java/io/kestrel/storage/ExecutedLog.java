@@ -1,9 +1,9 @@
 package io.kestrel.storage;
 
+import io.kestrel.core.execution.snapshot.Snapshot;
 import io.kestrel.core.replica.OfflineExecution;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.WriteAheadLog;
-import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.batch.Vote;
 import io.kestrel.protocol.crypto.Ed25519;

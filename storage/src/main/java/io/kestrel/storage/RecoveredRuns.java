@@ -1,7 +1,7 @@
 package io.kestrel.storage;
 
+import io.kestrel.core.archive.RunObjects;
 import io.kestrel.core.store.ArchiveStore;
-import io.kestrel.core.sync.archive.RunObjects;
 import io.kestrel.ledger.Archive;
 import io.kestrel.ledger.LedgerSnapshot;
 import io.kestrel.protocol.VerificationException;

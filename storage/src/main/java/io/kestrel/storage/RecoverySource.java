@@ -1,9 +1,9 @@
 package io.kestrel.storage;
 
+import io.kestrel.core.execution.snapshot.Snapshot;
+import io.kestrel.core.execution.snapshot.SnapshotCertificate;
 import io.kestrel.core.replica.OfflineExecution;
 import io.kestrel.core.store.PositionRange;
-import io.kestrel.core.sync.snapshot.Snapshot;
-import io.kestrel.core.sync.snapshot.SnapshotCertificate;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.Vote;
 import io.kestrel.protocol.codec.ByteReader;

@@ -2,9 +2,9 @@ package io.kestrel.storage;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.kestrel.core.execution.snapshot.Snapshot;
 import io.kestrel.core.store.ArchiveUnavailableException;
 import io.kestrel.core.store.PositionRange;
-import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.ledger.EntryReplayer;
 import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.VerificationException;

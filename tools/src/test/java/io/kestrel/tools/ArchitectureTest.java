@@ -51,6 +51,8 @@ class ArchitectureTest {
           "exchange",
           "membership",
           "sync",
+          "archive",
+          "execution",
           "divergence",
           "health",
           "api",

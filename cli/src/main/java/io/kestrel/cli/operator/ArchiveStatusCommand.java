@@ -4,7 +4,7 @@ import io.kestrel.client.Verified;
 import io.kestrel.client.internal.session.Failures;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.Table;
-import io.kestrel.core.sync.archive.ArchiveStatus;
+import io.kestrel.core.archive.ArchiveStatus;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.server.local.Polling;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.kestrel.cli.recovery;
 
-import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.core.execution.snapshot.Snapshot;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.SigningContext;

@@ -2,7 +2,7 @@ package io.kestrel.cli.recovery;
 
 import io.kestrel.auditor.Finding;
 import io.kestrel.command.Table;
-import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.core.execution.snapshot.Snapshot;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.storage.entries.SegmentScanner;

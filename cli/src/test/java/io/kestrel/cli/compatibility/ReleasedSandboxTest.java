@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.client.state.ClientState;
 import io.kestrel.client.state.StateFile;
-import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.core.execution.snapshot.Snapshot;
 import io.kestrel.server.local.PortReservations;
 import io.kestrel.storage.Backup;
 import io.kestrel.storage.FileStorage;

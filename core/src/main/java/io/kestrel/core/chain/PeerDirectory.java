@@ -1,6 +1,7 @@
 package io.kestrel.core.chain;
 
 import io.kestrel.core.runtime.EventLoopLag;
+import io.kestrel.core.stage.Peer;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.ClusterStatus;
 import io.kestrel.ledger.Ledger;

@@ -1,11 +1,11 @@
 package io.kestrel.core.divergence;
 
+import io.kestrel.core.execution.snapshot.Snapshot;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.message.SnapshotManifest;
-import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.codec.ByteReader;

@@ -1,9 +1,9 @@
 package io.kestrel.core.divergence;
 
+import io.kestrel.core.execution.snapshot.Snapshot;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.store.SnapshotStore;
 import io.kestrel.core.sync.index.IndexState;
-import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.protocol.batch.CutId;
 import org.jspecify.annotations.Nullable;
 

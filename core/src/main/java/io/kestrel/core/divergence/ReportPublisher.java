@@ -1,9 +1,9 @@
 package io.kestrel.core.divergence;
 
 import io.kestrel.core.chain.PeerDirectory;
-import io.kestrel.core.proposal.EpochKeys;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.store.EpochKeys;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;

@@ -2,12 +2,12 @@ package io.kestrel.core.exchange;
 
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
-import io.kestrel.core.chain.Peer;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.exchange.ChainSubscriptions.StreamState;
 import io.kestrel.core.runtime.RoundTripEstimator;
 import io.kestrel.core.runtime.TimingPolicy;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.stage.Peer;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;

@@ -1,10 +1,10 @@
 package io.kestrel.core.exchange;
 
-import io.kestrel.core.chain.Peer;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.ExpiringSet;
 import io.kestrel.core.runtime.RoundTripEstimator;
 import io.kestrel.core.runtime.TimingPolicy;
+import io.kestrel.core.stage.Peer;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.LinkedHashMap;

@@ -44,19 +44,11 @@ final class CommitTracker {
     if (header.clusterId() == cut.clusterId()) {
       heldHeights.merge(cut.withHeight(0), cut.height(), Math::max);
     }
-    if (countsAsAcceptance(header)) {
+    if (header.countsAsAcceptance()) {
       acceptedHeights
           .computeIfAbsent(cut.withHeight(0), _ -> new HashMap<>())
           .merge(header.clusterId(), cut.height(), Math::max);
     }
-  }
-
-  /**
-   * The certificate of a cut that ends an epoch is a configuration proof, which must survive. The
-   * coordinator's voters hold it durably only from their next batch on.
-   */
-  static boolean countsAsAcceptance(BatchHeader header) {
-    return !header.isCut() || header.nextConfigurationHash() == null;
   }
 
   /** Returns the highest cut of the term of {@code term} in the cluster's headers, or 0. */

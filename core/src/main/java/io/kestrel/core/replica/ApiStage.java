@@ -1,11 +1,11 @@
 package io.kestrel.core.replica;
 
 import io.kestrel.core.api.ClientService;
+import io.kestrel.core.execution.sync.StateSync;
 import io.kestrel.core.replica.MessageDispatcher.Senders;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.stage.StageId;
-import io.kestrel.core.sync.StateSync;
 import io.kestrel.protocol.command.RulesReport;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Rules;

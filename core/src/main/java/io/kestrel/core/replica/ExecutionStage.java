@@ -3,11 +3,11 @@ package io.kestrel.core.replica;
 import io.kestrel.core.chain.LeaderLocator;
 import io.kestrel.core.divergence.DivergenceMonitor;
 import io.kestrel.core.exchange.BatchExchange;
+import io.kestrel.core.execution.sync.StateSync;
 import io.kestrel.core.replica.MessageDispatcher.Senders;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.stage.StageId;
-import io.kestrel.core.sync.StateSync;
 import java.util.List;
 import java.util.function.LongSupplier;
 

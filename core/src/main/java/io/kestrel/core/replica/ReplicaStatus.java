@@ -1,11 +1,11 @@
 package io.kestrel.core.replica;
 
 import io.kestrel.core.divergence.DivergenceStatus;
+import io.kestrel.core.execution.sync.SyncStatus;
 import io.kestrel.core.health.HealthStatus;
 import io.kestrel.core.membership.MembershipStatus;
 import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.stage.Refusal;
-import io.kestrel.core.sync.SyncStatus;
 import io.kestrel.protocol.runtime.LatencyHistogram;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package io.kestrel.core.replica;
 
 import io.kestrel.core.api.ClientService;
-import io.kestrel.core.merge.ExecutionPoint;
+import io.kestrel.core.execution.snapshot.SnapshotCertificate;
 import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.stage.ExecutionPoint;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.message.SnapshotManifest;
-import io.kestrel.core.sync.snapshot.SnapshotCertificate;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.merkle.MerkleProof;
 import io.kestrel.protocol.merkle.MissingNodeException;

@@ -77,6 +77,15 @@ public record BatchHeader(
     return height > 0 && merge.acceptedCut().isBatch(clusterId, height);
   }
 
+  /**
+   * Returns whether this header counts toward the commit of its accepted cut. The certificate of a
+   * cut that ends an epoch is a configuration proof, which must survive. The coordinator's voters
+   * hold it durably only from their next batch on.
+   */
+  public boolean countsAsAcceptance() {
+    return !isCut() || nextConfigurationHash == null;
+  }
+
   /** Returns how far this batch and its imports cover the chain of {@code coveredClusterId}. */
   public long getCoveredHeight(int coveredClusterId) {
     return coveredClusterId == clusterId ? height : imports.getHeight(coveredClusterId);

@@ -1,14 +1,14 @@
 package io.kestrel.server.monitoring;
 
+import io.kestrel.core.archive.ArchiveStatus;
 import io.kestrel.core.divergence.DivergenceStatus;
+import io.kestrel.core.execution.sync.SyncStatus;
 import io.kestrel.core.health.HealthStatus;
 import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.replica.ReplicaStatus;
 import io.kestrel.core.replica.ReplicaStatus.ChainStatus;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers.Pool;
-import io.kestrel.core.sync.SyncStatus;
-import io.kestrel.core.sync.archive.ArchiveStatus;
 import io.kestrel.ledger.MemberRole;
 import io.kestrel.server.api.ApiEndpoint;
 import io.kestrel.server.runtime.ReplicaThread;

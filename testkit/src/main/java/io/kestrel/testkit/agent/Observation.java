@@ -1,7 +1,7 @@
 package io.kestrel.testkit.agent;
 
+import io.kestrel.core.execution.sync.SyncStatus;
 import io.kestrel.core.proposal.OrderingStatus;
-import io.kestrel.core.sync.SyncStatus;
 import io.kestrel.server.monitoring.DurationTotal;
 import io.kestrel.testkit.workload.Action.Behavior;
 import java.util.Map;

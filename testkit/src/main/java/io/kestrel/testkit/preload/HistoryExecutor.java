@@ -1,12 +1,12 @@
 package io.kestrel.testkit.preload;
 
-import io.kestrel.core.merge.DayHistory;
-import io.kestrel.core.merge.ExecutionPoint;
+import io.kestrel.core.execution.snapshot.Snapshot;
 import io.kestrel.core.merge.MergeRules;
-import io.kestrel.core.merge.TermHistory;
+import io.kestrel.core.stage.DayHistory;
+import io.kestrel.core.stage.ExecutionPoint;
+import io.kestrel.core.stage.TermHistory;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.ReplicaStorage;
-import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.ledger.CommandError;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.BatchHeader;

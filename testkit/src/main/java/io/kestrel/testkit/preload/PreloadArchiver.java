@@ -2,12 +2,12 @@ package io.kestrel.testkit.preload;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.core.archive.RunObjects;
 import io.kestrel.core.store.ArchiveStore;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.IdStore;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.ReplicaStorage;
-import io.kestrel.core.sync.archive.RunObjects;
 import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.command.ArchivedRange;

@@ -1,6 +1,6 @@
 package io.kestrel.testkit.preload;
 
-import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.core.execution.snapshot.Snapshot;
 import io.kestrel.storage.FileStorage;
 import java.io.IOException;
 import java.nio.file.Path;

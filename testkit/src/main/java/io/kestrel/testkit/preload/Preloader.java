@@ -1,10 +1,10 @@
 package io.kestrel.testkit.preload;
 
+import io.kestrel.core.execution.snapshot.Snapshot;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.IdStore;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.index.IndexState;
-import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.SigningContext;

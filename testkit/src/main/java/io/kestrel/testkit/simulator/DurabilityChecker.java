@@ -1,6 +1,6 @@
 package io.kestrel.testkit.simulator;
 
-import io.kestrel.core.sync.snapshot.Snapshot;
+import io.kestrel.core.execution.snapshot.Snapshot;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.command.HistoryStatement;

@@ -1,8 +1,8 @@
 package io.kestrel.testkit.simulator;
 
-import io.kestrel.core.merge.ExecutionPoint;
+import io.kestrel.core.execution.snapshot.Snapshot;
+import io.kestrel.core.stage.ExecutionPoint;
 import io.kestrel.core.store.ReplicaStorage;
-import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.ledger.LedgerSnapshot;
 import io.kestrel.protocol.codec.ByteReader;

@@ -2,8 +2,8 @@ package io.kestrel.testkit.byzantine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.core.execution.sync.StateSync;
 import io.kestrel.core.store.TransferIdIndex;
-import io.kestrel.core.sync.StateSync;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;

@@ -28,21 +28,21 @@ final class ArchiveMutations {
             EARLY_DROP),
         new Mutation(
             "archive: a failed read-back is signed",
-            "core.sync.archive.HistorySigner",
+            "core.archive.HistorySigner",
             "onFinished.accept(false);",
             "onFinished.accept(true);",
             createFaultDetector("runLyingSegmentUploader"),
             "recorded ranges"),
         new Mutation(
             "archive: a liar's short ranges are signed",
-            "core.sync.archive.RangePolicy",
+            "core.archive.RangePolicy",
             "computeTargetSize() - range.end() <= getMaxEntryCount()",
             "true",
             createFaultDetector("votersSignNoShortRangeWhileABacklogRemains"),
             "responses"),
         new Mutation(
             "archive: an unsafe store is used",
-            "core.sync.archive.ArchiveSync",
+            "core.archive.ArchiveSync",
             "local.isComplete() && monitor.getProblem().isEmpty()",
             "local.isComplete()",
             createFaultDetector("runSharedStore"),
@@ -64,7 +64,7 @@ final class ArchiveMutations {
             "read back"),
         new Mutation(
             "archive: an unread one releases a silent voter",
-            "core.sync.archive.DepartureCheck",
+            "core.archive.DepartureCheck",
             "!departure.awaitsArchive()",
             "true",
             Detector.create(
@@ -72,7 +72,7 @@ final class ArchiveMutations {
             "read back"),
         new Mutation(
             "archive: a record alone allows a deletion",
-            "core.sync.archive.HistoryPruner",
+            "core.archive.HistoryPruner",
             "outcome.value() != null",
             "true",
             createFaultDetector("voterWithTheLastCopyKeepsItUntilTheArchiveHasIt", false),
@@ -94,14 +94,14 @@ final class ArchiveMutations {
             "the entries from position=10 .* are missing or damaged"),
         new Mutation(
             "archive: an unreadable object is not damaged",
-            "core.sync.archive.RangeVerifier",
+            "core.archive.RangeVerifier",
             "store.readOwner() == null",
             "true",
             CAMPAIGN,
             "every archive is intact"),
         new Mutation(
             "archive: a release needs no read-back of the disks",
-            "core.sync.archive.DiskReadBack",
+            "core.archive.DiskReadBack",
             "isJoining || (successor",
             "true || (successor",
             Detector.create(
@@ -109,21 +109,21 @@ final class ArchiveMutations {
             "serves every entry|is complete"),
         new Mutation(
             "archive: the campaign releases a region before the read-back of the archives",
-            "core.sync.archive.Departure",
+            "core.archive.Departure",
             "verifiedArchiveSize != DepartureEvidence.ALL_VERIFIED",
             "false",
             Detector.create("campaign.CampaignTest", "runArchiveRetirements", 8, 12),
             "was released.*unread|every archive is intact"),
         new Mutation(
             "archive: the campaign releases a region before the read-back of the disks",
-            "core.sync.archive.DiskReadBack",
+            "core.archive.DiskReadBack",
             "isJoining || (successor",
             "true || (successor",
             Detector.create("campaign.CampaignTest", "runArchiveRetirements", 11, 6),
             "was released.*noticed"),
         new Mutation(
             "archive: a read-back from before a cancellation counts",
-            "core.sync.archive.DepartureTracker",
+            "core.archive.DepartureTracker",
             "sharedDeparture = null;",
             "",
             Detector.create(
@@ -132,7 +132,7 @@ final class ArchiveMutations {
             "to be false"),
         new Mutation(
             "archive: a read-back for a former member follows each backfill",
-            "core.sync.archive.DepartureCheck",
+            "core.archive.DepartureCheck",
             "diskReadBack.isJoining()",
             "false",
             Detector.create(
@@ -141,7 +141,7 @@ final class ArchiveMutations {
             "expected"),
         new Mutation(
             "archive: the status omits the read-back of the disks",
-            "core.sync.StateSync",
+            "core.execution.sync.StateSync",
             "archiveSync.countUnverifiedDiskEntries()",
             "0",
             Detector.create(
@@ -149,7 +149,7 @@ final class ArchiveMutations {
             "serves every entry|is complete"),
         new Mutation(
             "archive: a release ignores the other regions",
-            "core.sync.archive.DepartureCheck",
+            "core.archive.DepartureCheck",
             "return deletableSize >= getFloor();",
             "return true;",
             Detector.create(
@@ -174,7 +174,7 @@ final class ArchiveMutations {
             "confirmation"),
         new Mutation(
             "archive: one voter's balance index counts",
-            "core.sync.archive.PartVote",
+            "core.archive.PartVote",
             ">= configuration.getWeakQuorumSize()",
             ">= 1",
             Detector.create(

@@ -49,7 +49,7 @@ final class HandoverMutations {
             "silence"),
         new Mutation(
             "a restart forgets the departure",
-            "core.sync.StateSync",
+            "core.execution.sync.StateSync",
             "handover.onRestored();",
             "handover.recordRole();",
             createDetector("replicaOfARetiredRegionRepeatsItsHandoverAfterARestart"),
@@ -58,8 +58,8 @@ final class HandoverMutations {
             "a learner relies on its old flag",
             "core.membership.MembershipAgent",
             "history = syncStatus.get();",
-            "history = member.isComplete() ? new io.kestrel.core.sync.SyncStatus(0, false, 0, 0,"
-                + " false, 0, true, 0, null) : syncStatus.get();",
+            "history = member.isComplete() ? new io.kestrel.core.execution.sync.SyncStatus(0,"
+                + " false, 0, 0, false, 0, true, 0, null) : syncStatus.get();",
             CAMPAIGN,
             "promoted as complete"),
         new Mutation(

@@ -293,21 +293,21 @@ long getAcceptedHeight(int clusterId, CutId term) {
     return List.of(
         new Mutation(
             "log pruned above the newest snapshot",
-            "core.sync.snapshot.SnapshotArchive",
+            "core.execution.snapshot.SnapshotArchive",
             "executor.pruneLog(oldest.point);",
             "executor.pruneLog(executor.getExecutionPoint());",
             Detector.create("campaign.CampaignTest", "runOutageSeeds", 5),
             TOO_FEW_COPIES),
         new Mutation(
             "snapshot install drops accepted cuts",
-            "core.sync.snapshot.SnapshotRestorer",
+            "core.execution.snapshot.SnapshotRestorer",
             "executor.executeHeldCuts(snapshot.point());",
             "",
             coordinator,
             TOO_FEW_COPIES),
         new Mutation(
             "snapshot install before the entries are flushed",
-            "core.sync.snapshot.SnapshotRestorer",
+            "core.execution.snapshot.SnapshotRestorer",
             "writer.flushStores(",
             "environment.scheduler().schedule(0,",
             coordinator,
@@ -432,7 +432,7 @@ long getAcceptedHeight(int clusterId, CutId term) {
             "P[13]: "),
         new Mutation(
             "snapshot chunk not verified",
-            "core.sync.snapshot.SnapshotDownload",
+            "core.execution.snapshot.SnapshotDownload",
             "!manifest.isValidChunk(chunkIndex, chunk)",
             "false",
             Detector.create(

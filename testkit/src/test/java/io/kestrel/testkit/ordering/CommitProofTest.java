@@ -2,9 +2,9 @@ package io.kestrel.testkit.ordering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.core.merge.DayHistory;
-import io.kestrel.core.merge.ExecutionPoint;
-import io.kestrel.core.merge.TermHistory;
+import io.kestrel.core.stage.DayHistory;
+import io.kestrel.core.stage.ExecutionPoint;
+import io.kestrel.core.stage.TermHistory;
 import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.ChainHeights;

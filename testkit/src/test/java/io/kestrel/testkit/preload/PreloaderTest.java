@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.consensus.AgreementEngines;
+import io.kestrel.core.execution.snapshot.Snapshot;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.index.IndexState;
-import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.ledger.EntryReplayer;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.crypto.Ed25519;

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.core.execution.snapshot.Snapshot;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.sync.message.SyncMessage;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
-import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.protocol.command.ArchivedRange;
 import io.kestrel.protocol.command.HistoryStatement;
 import io.kestrel.protocol.crypto.Hash;

@@ -3,7 +3,7 @@ package io.kestrel.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.core.sync.archive.ArchiveStatus;
+import io.kestrel.core.archive.ArchiveStatus;
 import io.kestrel.protocol.command.ArchiveLocation;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.genesis.SnapshotInterval;

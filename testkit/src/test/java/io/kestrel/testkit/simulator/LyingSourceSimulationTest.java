@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.core.execution.snapshot.Snapshot;
 import io.kestrel.core.store.EpochKeyStore;
 import io.kestrel.core.sync.message.SyncResponse;
-import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.codec.Encodable;

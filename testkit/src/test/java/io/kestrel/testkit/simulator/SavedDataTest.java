@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.Outcome;
+import io.kestrel.core.execution.snapshot.Snapshot;
 import io.kestrel.core.membership.MembershipStatus;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.SnapshotStore;
-import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.runtime.Cancellable;

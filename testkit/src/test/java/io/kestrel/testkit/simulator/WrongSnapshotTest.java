@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.core.divergence.DivergenceStatus;
+import io.kestrel.core.execution.snapshot.Snapshot;
 import io.kestrel.core.store.SnapshotStore;
-import io.kestrel.core.sync.snapshot.Snapshot;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.testkit.disk.SimulatedStorage;
 import java.time.Duration;

@@ -5,7 +5,7 @@ import io.kestrel.core.api.call.CallException;
 import io.kestrel.core.api.call.ExecutedState;
 import io.kestrel.core.api.session.Permissions;
 import io.kestrel.core.merge.CutExecutor;
-import io.kestrel.core.merge.DayHistory;
+import io.kestrel.core.stage.DayHistory;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.GetClosedDay;

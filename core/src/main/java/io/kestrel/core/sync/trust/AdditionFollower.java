@@ -1,9 +1,9 @@
 package io.kestrel.core.sync.trust;
 
-import io.kestrel.core.chain.Peer;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.stage.Peer;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.request.RequestOutcome;
 import io.kestrel.core.sync.request.SyncClient;

@@ -1,6 +1,6 @@
 package io.kestrel.core.sync.trust;
 
-import io.kestrel.core.proposal.EpochKeys;
+import io.kestrel.core.store.EpochKeys;
 import io.kestrel.core.sync.message.SnapshotManifest;
 import io.kestrel.core.sync.message.SnapshotOffer;
 import io.kestrel.core.sync.message.SyncResponse;

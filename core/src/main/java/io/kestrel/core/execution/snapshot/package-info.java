@@ -1,0 +1,5 @@
+/** Writes, locates, downloads and installs snapshots. */
+@NullMarked
+package io.kestrel.core.execution.snapshot;
+
+import org.jspecify.annotations.NullMarked;

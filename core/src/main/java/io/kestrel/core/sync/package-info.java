@@ -1,5 +1,0 @@
-/** Snapshots, catch-up from a certified snapshot, and backfill and indexing of the history. */
-@NullMarked
-package io.kestrel.core.sync;
-
-import org.jspecify.annotations.NullMarked;
