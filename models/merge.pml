@@ -8,10 +8,16 @@
  *
  * With VOTES, a cluster may also accept a cut of its term without a header. Its headers of later
  * terms then import that cut, which acceptance.pml checks, and so does whoever imports them.
+ *
+ * Only the acceptors of a network epoch coordinate and count; see journal/acceptors.md. Every region
+ * executes and issues receipts, so executedCut stands for the replicas of all regions. A demoted or
+ * retired acceptor may continue in the old network epoch for any time.
  */
 
+#include "regions.h"
+
 #ifndef CLUSTER_COUNT
-#define CLUSTER_COUNT 3         /* in each network epoch */
+#define CLUSTER_COUNT 3         /* determines the defaults of ACCEPTORS and REGION_COUNT */
 #endif
 #ifndef TERM_COUNT
 #define TERM_COUNT 3            /* in each network epoch */
@@ -20,10 +26,28 @@
 #define CUTS_PER_TERM 2
 #endif
 #ifndef EPOCH_CHANGE
-#define EPOCH_CHANGE 0          /* 1: any cut may order the replacement of cluster 0 */
+#define EPOCH_CHANGE 0          /* 1: any cut may order the change to NEXT_ACCEPTORS */
 #endif
 #ifndef VOTES
 #define VOTES 0
+#endif
+#ifndef REGION_COUNT
+#define REGION_COUNT (CLUSTER_COUNT + EPOCH_CHANGE)
+#endif
+#ifndef ACCEPTORS
+#define ACCEPTORS ((1 << CLUSTER_COUNT) - 1)
+#endif
+#ifndef NEXT_ACCEPTORS
+#define NEXT_ACCEPTORS ((ACCEPTORS) << 1)
+#endif
+#ifndef RACING_ACCEPTORS
+#define RACING_ACCEPTORS 0      /* if not 0, any cut may order this set instead, as by a retirement */
+#endif
+#ifndef NEXT_TERM_COUNT
+#define NEXT_TERM_COUNT TERM_COUNT      /* may lower the count for the second network epoch */
+#endif
+#ifndef NON_ACCEPTOR_FIELDS
+#define NON_ACCEPTOR_FIELDS 0   /* 1: non-acceptors' headers name any term and cut; 0: none */
 #endif
 
 #define NO_MUTATION                     0
@@ -37,18 +61,38 @@
 #define EPOCH_ENTERED_BEFORE_COMMIT     8
 #define VOTED_CUT_NOT_IMPORTED          9
 #define VOTE_IN_LEFT_TERM               10
+#define NON_ACCEPTOR_COMMITS            11
+#define NON_ACCEPTOR_COUNTS_ITSELF      12
+#define NON_ACCEPTOR_JOINS_TERM         13
+#define NON_ACCEPTOR_COORDINATES        14
+#define NON_ACCEPTOR_VOTES              15
+#define PARENT_FROM_NON_ACCEPTOR        16
+#define OLD_MAJORITY_SIZE               17
+#define DEMOTED_REGION_COMMITS          18
+#define NEXT_ACCEPTORS_COMMIT_CHANGE    19
+#define CHANGE_WITHOUT_LAST_CUT         20
+#define PROMOTED_REGION_KEEPS_CUT       21
 #ifndef MUTATION
 #define MUTATION NO_MUTATION
 #endif
 
-#define MAJORITY (CLUSTER_COUNT / 2 + 1)
-#define CHAIN_COUNT (CLUSTER_COUNT + EPOCH_CHANGE)
-#define IS_MEMBER(c, epoch) ((c) >= (epoch) && (c) < (epoch) + CLUSTER_COUNT)
+#define NO_GOAL                         0
+#define COMMIT_AFTER_TERM_CHANGE        1
+#define COMMIT_AFTER_BOTH_TERM_CHANGES  2
+#define RACING_CHANGE_WINS              3
+#define VOID_CUT_COMMITS                4
+#define NON_ACCEPTOR_NAMES_LOST_CUT     5
+#ifndef GOAL
+#define GOAL NO_GOAL
+#endif
+
+#define IS_ACCEPTOR(c, epoch) CONTAINS(acceptors[epoch], c)
+#define MAJORITY(regions) MAJORITY_SIZE((MUTATION == OLD_MAJORITY_SIZE -> acceptors[0] : (regions)))
 
 /* Terms are numbered through both network epochs, and cuts through all terms; cut 0 is GENESIS. */
 #define EPOCH(t) ((t) / TERM_COUNT)
 #define TERM_IN_EPOCH(t) ((t) % TERM_COUNT)
-#define COORDINATOR(t) (EPOCH(t) + TERM_IN_EPOCH(t) % CLUSTER_COUNT)
+#define COORDINATOR(t) coordinators[t]
 #define FIRST_CUT(t) (1 + (t) * CUTS_PER_TERM)
 #define CUT_TERM(x) (((x) - 1) / CUTS_PER_TERM)
 #define CUT_EPOCH(x) EPOCH(CUT_TERM(x))
@@ -58,30 +102,50 @@
 /* A chain holds the headers that change its merge fields, after its origin. */
 typedef Header { byte term; byte acceptedCut };
 typedef Chain { byte height; Header headers[MAX_HEADER_COUNT] };
-Chain chains[CHAIN_COUNT];
+Chain chains[REGION_COUNT];
 #define TIP(c) chains[c].headers[chains[c].height]
 
 byte parentCut[CUT_LIMIT];
-bit endsEpoch[CUT_LIMIT];       /* the cut is the first on its path to order the change */
+byte orderedAcceptors[CUT_LIMIT];       /* not 0 if the cut is the first on its path to order a change */
 bit isVoid[CUT_LIMIT];          /* the cut descends from one that ends its network epoch */
 bit isProposed[CUT_LIMIT];
 byte votingClusters[CUT_LIMIT]; /* the set of clusters in which a quorum has voted for the cut */
 byte executedCut;               /* the latest committed cut that is not void */
+byte acceptors[2];              /* by network epoch; 0 until a region has entered it */
+byte coordinators[2 * TERM_COUNT];
+#define ENDS_EPOCH(x) (orderedAcceptors[x] != 0)
 
 /* Used within one step only, and 0 between steps. */
-Header imported[CHAIN_COUNT];
-bit isImported[CHAIN_COUNT];
+Header imported[REGION_COUNT];
+bit isImported[REGION_COUNT];
 byte cluster, peer, height, term, acceptedCut, cut, ancestor, count;
-bit accepts;
+bit accepts, isGoalReached;
 
 #define IS_CUT(c, header) (header.acceptedCut > 0 && CUT_TERM(header.acceptedCut) == header.term && \
                            COORDINATOR(header.term) == (c))
 #define IN_OWN_EPOCH(p) (isImported[p] && EPOCH(imported[p].term) == EPOCH(term))
 
+/* The coordinators rotate through the acceptors. */
+inline setAcceptors(epoch, regions) {
+  assert(acceptors[epoch] == 0 || acceptors[epoch] == (regions));
+  acceptors[epoch] = regions;
+  peer = 0;
+  for (count : 0 .. TERM_COUNT - 1) {
+    do
+    :: IS_ACCEPTOR(peer, epoch) || MUTATION == NON_ACCEPTOR_COORDINATES -> break
+    :: else -> peer = (peer + 1) % REGION_COUNT
+    od;
+    coordinators[epoch * TERM_COUNT + count] = peer;
+    peer = (peer + 1) % REGION_COUNT
+  }
+  peer = 0;
+  count = 0
+}
+
 inline enterNetworkEpoch() {
   if
-  :: MUTATION == EPOCH_ENTERED_BEFORE_COMMIT && endsEpoch[1] -> acceptedCut = 1
-  :: endsEpoch[executedCut] -> acceptedCut = executedCut
+  :: MUTATION == EPOCH_ENTERED_BEFORE_COMMIT && ENDS_EPOCH(1) -> acceptedCut = 1
+  :: ENDS_EPOCH(executedCut) -> acceptedCut = executedCut
   :: executedCut >= FIRST_CUT(TERM_COUNT) ->
      acceptedCut = executedCut;
      do
@@ -90,17 +154,26 @@ inline enterNetworkEpoch() {
      od
   :: else -> goto finishStep
   fi;
-  term = TERM_COUNT
+  setAcceptors(1, orderedAcceptors[acceptedCut]);
+  term = TERM_COUNT;
+  if
+  :: MUTATION == PROMOTED_REGION_KEEPS_CUT && !IS_ACCEPTOR(cluster, 0) && TIP(cluster).acceptedCut > acceptedCut ->
+     acceptedCut = TIP(cluster).acceptedCut
+  :: else
+  fi
 }
 
 /* Once the term is chosen, a cluster that does not coordinate it reads only the coordinator. */
 #define AFFECTS_FIELDS(p) (COORDINATOR(term) == cluster || COORDINATOR(term) == (p) || \
                            MUTATION == LOWER_TERM_ACCEPTED)
 
+#define IS_READ(p) (IS_ACCEPTOR(p, EPOCH(term)) || MUTATION == NON_ACCEPTOR_JOINS_TERM || \
+                    MUTATION == PARENT_FROM_NON_ACCEPTOR || COORDINATOR(term) == (p))
+
 inline chooseImports() {
-  for (peer : 0 .. CHAIN_COUNT - 1) {
+  for (peer : 0 .. REGION_COUNT - 1) {
     if
-    :: peer != cluster && IS_MEMBER(peer, EPOCH(term)) && AFFECTS_FIELDS(peer) ->
+    :: peer != cluster && IS_READ(peer) && AFFECTS_FIELDS(peer) ->
        select (height : 0 .. chains[peer].height);
        imported[peer].term = chains[peer].headers[height].term;
        imported[peer].acceptedCut = chains[peer].headers[height].acceptedCut;
@@ -118,7 +191,7 @@ inline chooseImports() {
 /* The import rule, as far as it concerns the cuts that were accepted by votes. */
 inline requireVotedCuts() {
   for (cut : FIRST_CUT(EPOCH(term) * TERM_COUNT) .. FIRST_CUT(term) - 1) {
-    for (peer : 0 .. CHAIN_COUNT - 1) {
+    for (peer : 0 .. REGION_COUNT - 1) {
       if
       :: (votingClusters[cut] >> peer & 1) && MUTATION != VOTED_CUT_NOT_IMPORTED &&
          (peer == cluster || imported[peer].term > CUT_TERM(cut)) &&
@@ -130,6 +203,15 @@ inline requireVotedCuts() {
   }
 }
 
+/* Only an acceptor's header imports the cut that it names, so only that makes the new cut cover its parent. */
+inline checkParentIsImported() {
+  accepts = acceptedCut == TIP(cluster).acceptedCut || CUT_EPOCH(acceptedCut) < EPOCH(term);
+  for (peer : 0 .. REGION_COUNT - 1) {
+    accepts = accepts || IS_ACCEPTOR(peer, EPOCH(term)) && imported[peer].acceptedCut == acceptedCut
+  }
+  assert(accepts)
+}
+
 inline proposeCut() {
   requireVotedCuts();
   cut = FIRST_CUT(term);
@@ -138,19 +220,26 @@ inline proposeCut() {
   :: cut == FIRST_CUT(term + 1) -> goto finishStep
   :: else -> break
   od;
-  for (peer : 0 .. CHAIN_COUNT - 1) {
+  for (peer : 0 .. REGION_COUNT - 1) {
     if
     :: MUTATION != PARENT_IGNORES_IMPORTS && imported[peer].acceptedCut > acceptedCut &&
+       (IS_ACCEPTOR(peer, EPOCH(term)) || MUTATION == PARENT_FROM_NON_ACCEPTOR) &&
        (IN_OWN_EPOCH(peer) || MUTATION == PARENT_FROM_EARLIER_EPOCH) ->
        acceptedCut = imported[peer].acceptedCut
     :: else
     fi
   }
+  checkParentIsImported();
   isProposed[cut] = 1;
   parentCut[cut] = acceptedCut;
-  isVoid[cut] = EPOCH(term) == 0 && (isVoid[acceptedCut] || endsEpoch[acceptedCut]);
+  isVoid[cut] = EPOCH(term) == 0 && MUTATION != CHANGE_WITHOUT_LAST_CUT &&
+                (isVoid[acceptedCut] || ENDS_EPOCH(acceptedCut));
   if
-  :: EPOCH_CHANGE && EPOCH(term) == 0 && !isVoid[cut] -> endsEpoch[cut] = 1
+  :: EPOCH_CHANGE && EPOCH(term) == 0 && !isVoid[cut] && !ENDS_EPOCH(acceptedCut) ->
+     if
+     :: orderedAcceptors[cut] = NEXT_ACCEPTORS
+     :: (RACING_ACCEPTORS) != 0 -> orderedAcceptors[cut] = RACING_ACCEPTORS
+     fi
   :: true
   fi;
   acceptedCut = cut
@@ -159,15 +248,17 @@ inline proposeCut() {
 /* MergeRules.computeFields */
 inline computeFields() {
   count = 1;
-  for (peer : 0 .. CHAIN_COUNT - 1) {
+  for (peer : 0 .. REGION_COUNT - 1) {
     count = count + (isImported[peer] && TERM_IN_EPOCH(imported[peer].term) == TERM_IN_EPOCH(term) &&
+                     (IS_ACCEPTOR(peer, EPOCH(term)) || MUTATION == NON_ACCEPTOR_JOINS_TERM) &&
                      (IN_OWN_EPOCH(peer) || MUTATION == EARLIER_EPOCH_JOINS_TERM))
   }
   if
-  :: COORDINATOR(term) == cluster && (count >= MAJORITY || MUTATION == NO_MAJORITY_AT_TERM) ->
+  :: COORDINATOR(term) == cluster &&
+     (count >= MAJORITY(acceptors[EPOCH(term)]) || MUTATION == NO_MAJORITY_AT_TERM) ->
      proposeCut()
   :: else ->
-     for (peer : 0 .. CHAIN_COUNT - 1) {
+     for (peer : 0 .. REGION_COUNT - 1) {
        if
        /* Imports never decrease, so neither does the coordinator's newest imported cut. */
        :: IN_OWN_EPOCH(peer) && IS_CUT(peer, imported[peer]) && imported[peer].acceptedCut > acceptedCut &&
@@ -186,18 +277,23 @@ inline computeFields() {
   (MUTATION == EARLIER_EPOCH_COMMITS && HEADER.acceptedCut + TERM_COUNT * CUTS_PER_TERM == cut)))
 
 /* AcceptanceCollector: votes commit no cut that covers the end of the network epoch. */
-#define COUNTS_VOTES (!endsEpoch[cut] && !isVoid[cut])
+#define COUNTS_VOTES (!ENDS_EPOCH(cut) && !isVoid[cut])
 
-/* CommitTracker: counts the clusters of the cut's network epoch that have accepted it. */
+#define COUNTED_REGIONS (MUTATION == NEXT_ACCEPTORS_COMMIT_CHANGE && ENDS_EPOCH(cut) -> \
+                         orderedAcceptors[cut] : acceptors[CUT_EPOCH(cut)])
+#define IS_COUNTED(p) (CONTAINS(COUNTED_REGIONS, p) || MUTATION == NON_ACCEPTOR_COMMITS || \
+                       MUTATION == NON_ACCEPTOR_VOTES || (MUTATION == DEMOTED_REGION_COMMITS && IS_ACCEPTOR(p, 0)))
+
+/* CommitTracker: counts the acceptors of the cut's network epoch that have accepted it. */
 inline countAcceptances() {
-  count = 0;
-  for (peer : CUT_EPOCH(cut) .. CUT_EPOCH(cut) + CLUSTER_COUNT - 1) {
+  count = MUTATION == NON_ACCEPTOR_COUNTS_ITSELF && SIZE(COUNTED_REGIONS) < REGION_COUNT;
+  for (peer : 0 .. REGION_COUNT - 1) {
     accepts = 0;
     for (height : 1 .. chains[peer].height) { accepts = accepts || COUNTS_FOR_CUT }
     for (ancestor : cut .. FIRST_CUT(CUT_TERM(cut) + 1) - 1) {
       accepts = accepts || (COUNTS_VOTES && (votingClusters[ancestor] >> peer & 1))
     }
-    count = count + accepts
+    count = count + (accepts && IS_COUNTED(peer))
   }
 }
 
@@ -213,7 +309,7 @@ inline executeCut() {
   :: ancestor >= FIRST_CUT(TERM_COUNT) -> ancestor = parentCut[ancestor]
   :: else -> break
   od;
-  assert(ancestor == acceptedCut || endsEpoch[ancestor]);
+  assert(ancestor == acceptedCut || ENDS_EPOCH(ancestor));
   ancestor = (acceptedCut > executedCut -> acceptedCut : executedCut);
   term = (acceptedCut > executedCut -> executedCut : acceptedCut);
   executedCut = ancestor;
@@ -224,11 +320,28 @@ inline executeCut() {
   assert(ancestor == term)
 }
 
+/* Called for each committed cut. With TERM_COUNT=2 and CUTS_PER_TERM=1, cut n belongs to term n - 1. */
+inline checkGoal() {
+  isGoalReached =
+    GOAL == COMMIT_AFTER_TERM_CHANGE && CUT_TERM(cut) > 0 && parentCut[cut] > 0 ||
+    GOAL == COMMIT_AFTER_BOTH_TERM_CHANGES && cut == 4 && parentCut[4] == 3 && parentCut[3] == 2 ||
+    GOAL == RACING_CHANGE_WINS && CUT_EPOCH(cut) == 1 && orderedAcceptors[1] == (NEXT_ACCEPTORS) &&
+      acceptors[1] == (RACING_ACCEPTORS) ||
+    GOAL == VOID_CUT_COMMITS && isVoid[cut] && executedCut >= FIRST_CUT(TERM_COUNT) ||
+    GOAL == NON_ACCEPTOR_NAMES_LOST_CUT && cut == 2 && parentCut[2] == 0 &&
+      !IS_ACCEPTOR(REGION_COUNT - 1, 0) && TIP(REGION_COUNT - 1).acceptedCut == 1;
+  assert(!isGoalReached)
+}
+
 inline executeCommittedCuts() {
   for (cut : 1 .. CUT_LIMIT - 1) {
-    countAcceptances();
     if
-    :: isProposed[cut] && count >= MAJORITY -> executeCut()
+    :: isProposed[cut] ->
+       countAcceptances();
+       if
+       :: count >= MAJORITY(COUNTED_REGIONS) -> executeCut(); checkGoal()
+       :: else
+       fi
     :: else
     fi
   }
@@ -241,10 +354,28 @@ inline appendHeader() {
   executeCommittedCuts()
 }
 
+/* A non-acceptor is exempt from the import rule and the merge rule. Only its newest header is kept. */
+inline appendNonAcceptorHeader() {
+  select (cut : 0 .. CUT_LIMIT - 1);
+  if
+  :: NON_ACCEPTOR_FIELDS && (cut == 0 || isProposed[cut] && CUT_EPOCH(cut) == EPOCH(term)) ->
+     d_step {
+       chains[cluster].height = chains[cluster].height +
+                                (chains[cluster].height == 0 || IS_ACCEPTOR(cluster, EPOCH(TIP(cluster).term)));
+       TIP(cluster).term = term;
+       TIP(cluster).acceptedCut = cut;
+       executeCommittedCuts();
+       skip
+     }
+  :: else
+  fi
+}
+
 inline acceptByVotes() {
   select (cut : 1 .. CUT_LIMIT - 1);
   if
-  :: isProposed[cut] && COORDINATOR(CUT_TERM(cut)) != cluster && IS_MEMBER(cluster, CUT_EPOCH(cut)) &&
+  :: isProposed[cut] && COORDINATOR(CUT_TERM(cut)) != cluster &&
+     (IS_ACCEPTOR(cluster, CUT_EPOCH(cut)) || MUTATION == NON_ACCEPTOR_VOTES) &&
      (CUT_TERM(cut) == term || MUTATION == VOTE_IN_LEFT_TERM) ->
      d_step { votingClusters[cut] = votingClusters[cut] | 1 << cluster; executeCommittedCuts(); skip }
   :: else
@@ -252,20 +383,25 @@ inline acceptByVotes() {
 }
 
 init {
+  d_step { setAcceptors(0, ACCEPTORS) }
   do
   :: atomic {
-       select (cluster : 0 .. CHAIN_COUNT - 1);
+       select (cluster : 0 .. REGION_COUNT - 1);
        term = TIP(cluster).term;
        acceptedCut = TIP(cluster).acceptedCut;
        if
-       :: EPOCH_CHANGE && EPOCH(term) == 0 && IS_MEMBER(cluster, 1) -> enterNetworkEpoch()
-       :: IS_MEMBER(cluster, EPOCH(term))
+       :: EPOCH_CHANGE && EPOCH(term) == 0 -> enterNetworkEpoch()
+       :: true
        :: VOTES -> acceptByVotes(); goto finishStep
        fi;
        do
-       :: TERM_IN_EPOCH(term) < TERM_COUNT - 1 -> term++
+       :: TERM_IN_EPOCH(term) < (EPOCH(term) == 0 -> TERM_COUNT : NEXT_TERM_COUNT) - 1 -> term++
        :: break
        od;
+       if
+       :: IS_ACCEPTOR(cluster, EPOCH(term)) || COORDINATOR(term) == cluster
+       :: else -> appendNonAcceptorHeader(); goto finishStep
+       fi;
        chooseImports();
        computeFields();
        if
@@ -276,7 +412,7 @@ init {
 finishStep:
        skip;
        d_step {
-         for (peer : 0 .. CHAIN_COUNT - 1) {
+         for (peer : 0 .. REGION_COUNT - 1) {
            imported[peer].term = 0; imported[peer].acceptedCut = 0; isImported[peer] = 0
          }
          cluster = 0; peer = 0; height = 0; term = 0; acceptedCut = 0;

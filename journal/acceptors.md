@@ -1,0 +1,229 @@
+# Acceptors: rules, argument and models
+
+Every region accepts cuts, so at 25 regions of 40 voters a replica verifies over 400 signatures per round. The remedy is to let a few regions, the
+*acceptors*, decide the order. This entry was written before the code, as its specification. It extends [the protocol](../docs/protocol.md) and
+[the durability argument](../docs/durability.md), and uses their terms. The argument is model-written, and the searches are model-run.
+
+A(e) is the set of acceptors of network epoch e: a non-empty subset of its regions, by default all of them. A *majority of e* is ⌊|A(e)| / 2⌋ + 1 members of A(e).
+L(e) is the last cut of e. A region *holds* a cut if f + 1 of its replicas have it in a synced log or in flushed entries, or if its archive has it.
+
+## Rules
+
+### Ordering
+
+- **O1.** A header has the role that its region has in the header's own `networkEpoch`. A cut is counted against the acceptors of the cut's network epoch, L(e) too.
+- **O2.** The coordinator of term t is acceptor t mod |A(e)|, in the topology's preference order.
+- **O3.** The merge rule reads only the headers of A(e) in e: for `term`, `requestedTerm`, the majority at a term, `parentCut` and `acceptedCut`. The commit rule counts
+  only their headers and votes. No count starts at 1 for the own region unless that is an acceptor.
+- **O4.** A non-acceptor's header has no imports, no import hashes and no complaints. Its merge fields are `(e, 0, 0, L(e − 1), GENESIS)`, with `GENESIS` for L(−1).
+  Its voters check exactly that, and cast no acceptance votes. They enter e once they have executed L(e − 1), as an acceptor's do.
+- **O5.** An acceptor's header has an import for every other region, and follows the import rule as today. Its voters lock or vote only once all covered batches are on disk or executed:
+  those of non-acceptors too, with payloads, and with the certificate of each batch that ends an epoch. An attestation of a header's hash replaces none of that.
+- **O6.** Every region logs, executes, flushes, takes snapshots and issues receipts as today. Before it installs a snapshot, it executes and flushes the cuts that it holds, whatever its role is by then.
+- **O7.** The first header of a network epoch takes nothing from its parent's merge fields. After a promotion, the parent's imports count as 0.
+
+### Changing the acceptors
+
+- **C1.** The set changes only with the network epoch: the cut that executes the change is L(e), and later cuts of e are void. Three operations change it.
+  `set_acceptors` names the current network epoch and the whole new set. `retire_region` removes its region. `add_region` states the role that its region has from its activation.
+  One command may combine the first two, which replaces a lost acceptor in one step.
+- **C2.** Execution fails a command after which no acceptor would remain, or that names a region that is not active, another network epoch, or the current set.
+  A pending region does not count as remaining.
+- **C3.** A voter prepares a command with `set_acceptors` or `retire_region` only if every earlier command of the network has executed, and a majority of the resulting acceptors is live.
+  The command names one sequence number. An activation that races it adds one live region, which leaves a live majority.
+- **C4.** For `set_acceptors`, each voter also takes its ledger size when it first sees the command. It prepares it once every promoted region, and a majority of the resulting set,
+  have *confirmed* that size. A region confirms a size if f + 1 of its current voters state at the same time that all entries and configuration proofs below it are flushed or archived, without a gap.
+  That is today's `ConfirmStored`. A retirement keeps its weaker check, since the lost region may have had the only copy. An added region is complete at its activation already.
+
+### The bound on losses
+
+- **D1.** A set of destroyed regions is *within the bound of e* if a majority of e is outside it. With 2k + 1 acceptors, that is any k of them and all other regions. With 2k, it is k − 1.
+  The set is cumulative, and includes each retired region whose disks are gone.
+- **D2.** Network epoch e is *renewed* once a majority of e has confirmed the ledger size after L(e − 1). The genesis is renewed.
+- **D3.** The losses must be within the bound of **every** network epoch from the newest renewed one to the newest one. An operator cannot see when a change commits, so the new bound applies from its submission.
+- **D4.** The command reports success only after the renewal. So does `status --wait`, and only then does a retired region report that its disks can be wiped. A demoted region keeps its data like any other.
+
+## The argument
+
+It assumes what the protocol does, in every region: at most f faulty voters per configuration, `fsync`, and the cryptography. A non-acceptor with more than f liars can certify two
+batches of one height, or forge receipts. It assumes nothing about delays or clocks.
+
+**One order.** Within e, O1 to O3 make the acceptors' headers a run of today's protocol among A(e): no field of theirs depends on a non-acceptor's merge fields.
+The four steps of [the proof](../docs/protocol.md#why-two-replicas-cannot-disagree) hold with majorities of e, and so does their extension to votes.
+A cut's parent comes from an acceptor's header, which imports that parent. By O5 the cut therefore covers all that its parent covers. A non-acceptor's chain is only data that cuts cover.
+
+The committed cuts of e form a line, so exactly one is the first to execute a change. That cut determines A(e + 1), whichever competing changes other terms proposed.
+No header of e + 1 is certified before a correct voter has executed L(e), and every cut of e + 1 descends from it by O7. Old acceptors may go on committing cuts in e, but those are void everywhere.
+No step needs A(e) and A(e + 1) to intersect.
+
+**Receipts and reads.** A correct replica executes only committed cuts, in any region, so f + 1 signatures of a non-acceptor prove as much as an acceptor's. A current read waits for
+the execution of an own batch that was made after the read began. The cut that covers it did not exist then, so it follows every cut that had a receipt. That uses no imports.
+
+**No executed cut is lost.** Let C be a cut of network epoch c, and r the newest renewed network epoch.
+
+1. At C's first execution, a majority of c holds it, by O3 and O5. The region that executes it may be none of them.
+2. No region stops holding a cut. The steps that drop data are those of [today's table](../docs/durability.md#why-saved-data-survives), and O6 makes them independent of the role.
+3. If c ≥ r, the bound of c applies by D3. A majority of c survives, and intersects the holders.
+4. If c < r, a majority of r has confirmed a size that includes C, by D2. The bound of r applies, so one of them survives.
+
+**The survivors continue.** Take a network epoch e from r on. If a surviving region has entered e + 1, its voters' locks were synced after their log or snapshot proved L(e), so the others can fetch that proof or install the snapshot.
+If none has, the surviving majority of e is still in e. Its next term commits a descendant of every committed cut, L(e) included. The proof of each held cut's commit then reaches its holder as today.
+A majority of the newest network epoch survives, so commits resume.
+
+**What C4 adds.** The four steps do not use it. It limits the damage if operators break D3, as by switching off the old acceptors at once: all cuts up to the confirmed size are
+already held by a majority of the new set. Only those between that size and L(e) are exposed. It also keeps the time until the renewal short.
+
+## Holes in the first design, and their repairs
+
+The first design said: a region becomes an acceptor once it holds the whole history, and the bound renews once a majority of the new acceptors has flushed the last cut.
+Cuts are numbered from 1 below. The traces of 1 to 5 are Spin's shortest ones.
+
+| | hole | counterexample | repair |
+| --- | --- | --- | --- |
+| 1 | Flushing the last cut does not imply holding the earlier ones. | {0, 1, 2} → {1}. Regions 0 and 2 accept cut 1. Region 1 skips it by a snapshot, and flushes cut 2, the last. The bound renews, and allows losing 0 and 2. A promoted region can open such a gap after its check too. | D2 confirms a size without gaps. |
+| 2 | A demotion promotes nobody, so it checks no history. | The same change, but region 1 lacks cut 1 before the command. Until its backfill ends, old history depends on the demoted regions. | C4 also asks a majority of the resulting set. |
+| 3 | The old bound alone does not hold until the renewal. | {0, 1, 2} → {0}. Region 0 alone commits cut 2. The old bound allows losing it. | D3: both bounds apply. |
+| 4 | A second change can precede the renewal. It cannot be refused, since a retirement may be the response to a loss. | {0} → {0, 1, 2} → {1, 2}. Only region 0 holds cut 1, and neither later bound protects it. | D3 accumulates, and D2 names the size for each network epoch. |
+| 5 | Two commands can each pass the check of liveness. | {0, 1, 2, 3} with 0 down. Retiring 1 passes, and so does retiring 2. Together they leave {0, 3}. | C3 extends the retirement's sequence rule to `set_acceptors`. |
+
+These came from reading the code, and no model has them:
+
+| | hole | repair |
+| --- | --- | --- |
+| 6 | `retire_region` keeps the topology non-empty through its successor, which may be a non-acceptor. | C2. |
+| 7 | A non-acceptor's voters may hold acceptors' headers of the new day that the coordinator lacks. Without imports, a cut of the old day can then order a transfer dated on the new one. | They check **executed** headers, since every cut that can order the batch follows those. A batch with requests needs an executed day at or after its own. The exception for differing clocks uses the acceptors' headers that the voter had executed 2 s earlier. A voter that is behind waits. |
+| 8 | The retirement's check takes a newly accepted cut as the sign of life. A region that is to be promoted accepts none. | For a non-acceptor, use C4's confirmation and `isLive`. |
+| 9 | `TermHistory` drops terms by the lowest `acceptedCut` of all chains, and O4 freezes that. With acceptors alone, it could drop a term that a demoted holder still needs to execute its cuts. | Take the lowest over the acceptors, and over every chain whose last executed header is of an earlier network epoch. |
+| 10 | A removed voter's disk is released if any other region stores the prefix in full. That may be a non-acceptor, of which all may be lost. | Only an acceptor is such a witness. |
+| 11 | Routes and timers read the current term from the own chain's tip, which O4 fixes at 0. | In a non-acceptor, read the tip of the acceptor with the latest accepted cut. |
+| 12 | A retired replica's ledger ends, so it misses later changes of roles. `RemainingClusters` only subtracts retired regions, which can leave a set that is no network epoch's acceptors, or an empty one. | It learns a later network epoch's whole set from f + 1 voters of a remaining region, and counts a majority of that set. |
+
+One case stays open. If the acceptors change within a round trip of midnight, a batch that passed the day's check against A(e) can be ordered by a cut whose day comes from older headers of A(e + 1).
+Its transfers then belong to the day before their time. A retirement has the same effect today. No order or balance depends on it.
+
+## The models
+
+`merge.pml` takes the sets as parameters. Any cut may order `NEXT_ACCEPTORS` or `RACING_ACCEPTORS`, so a change races a retirement through changes of term, and old acceptors may stay in the old network epoch for ever.
+With `NON_ACCEPTOR_FIELDS=1`, non-acceptors' headers name any term and any cut, so safety does not depend on O4's constants. Without it they append nothing, which is what the constants amount to.
+
+`durability.pml` starts from one line of cuts, and lets a command name every non-empty set. It has no step that destroys a region: in each state it asserts, for each cut, that D3 forbids losing all its holders.
+That covers every allowed loss at every moment, and saves the factor of their subsets.
+
+| rule | mutations that are caught |
+| --- | --- |
+| O1 | `OLD_MAJORITY_SIZE`, `DEMOTED_REGION_COMMITS`, `NEXT_ACCEPTORS_COMMIT_CHANGE` |
+| O2 | `NON_ACCEPTOR_COORDINATES` |
+| O3 | `NON_ACCEPTOR_COMMITS`, `NON_ACCEPTOR_COUNTS_ITSELF`, `NON_ACCEPTOR_JOINS_TERM`, `NON_ACCEPTOR_VOTES`, `PARENT_FROM_NON_ACCEPTOR`, `NON_ACCEPTOR_COUNTED` |
+| O5, O6, O7 | `ACCEPTED_WITHOUT_BATCHES`, `DEMOTED_REGION_DROPS_CUTS`, `PROMOTED_REGION_KEEPS_CUT` |
+| C1 | `CHANGE_WITHOUT_LAST_CUT`, and the four earlier mutations of the network epoch |
+| C3 | `LIVE_MAJORITY_OF_OLD_ACCEPTORS`, `PENDING_CHANGE_IGNORED` (hole 5) |
+| C4 | `PROMOTED_WITHOUT_HISTORY`, `ONLY_PROMOTED_REGIONS_POLLED` (hole 2) |
+| D2, D4 | `RENEWED_AT_CHANGE`, `RENEWED_AT_FIRST_COMMIT`, `RENEWED_BEFORE_FLUSH`, `RENEWED_BY_LAST_CUT_ALONE` (hole 1), `RENEWED_BY_ALL_REGIONS`, `RENEWED_BY_OLD_ACCEPTORS`, `RENEWED_FOR_EARLIER_CHANGE` |
+| D3 | `NEW_BOUND_WAITS_FOR_RENEWAL` (hole 3), `CHANGE_ENDS_EARLIER_BOUND` (hole 4) |
+
+The mutations of ordering end in two executed cuts that are not on one line, or in a cut that descends from a void one. The typical trace: acceptor 0 proposes cut 1, which counts as committed with a non-acceptor's help.
+Acceptors 1 and 2 then start term 1 without it. `PARENT_FROM_NON_ACCEPTOR` is the exception: it forks nothing, but yields a cut that does not import its parent.
+
+Ten runs with `GOAL` must each reach a state, so that no search passes for lack of behaviour. Among them are a commit after a change of term in both network epochs, a retirement that wins against a proposed change,
+a void cut that commits after the new acceptors' first, the renewal of a disjoint set, and a cut that the new bound alone would lose.
+
+### Mutations that first survived
+
+| mutation | why |
+| --- | --- |
+| `DEMOTED_REGION_COMMITS` with two new acceptors | A term needs both, so it intersects every false majority. It takes three. |
+| `CHANGE_ENDS_EARLIER_BOUND` from three acceptors of three regions | No trace exists at that size. A second `set_acceptors` is harmless at any size, since C4's poll renews as much as it needs. It takes a promotion and then a retirement. |
+| `PENDING_CHANGE_IGNORED` with one of three acceptors down | No live acceptor can be retired even alone. It takes four. |
+| `NON_ACCEPTOR_COORDINATES`, `NEXT_ACCEPTORS_COMMIT_CHANGE` | Both were incomplete: nobody imported that coordinator, and the majority kept the old size. |
+
+The unmutated models had no counterexample, since holes 1 to 5 were repaired on paper first and then confirmed as mutations.
+
+### Sizes
+
+The 53 new runs of `models/checks.txt` take 139 CPU-seconds, and at most 189 MB each. All of `bin/check-models` took 535 CPU-seconds, or 5 minutes on two cores of a busy machine.
+The earlier runs of `merge.pml` keep their state counts, plus the new initial state. The one with a change of network epoch grew from 255,604 to 255,833.
+
+These ran once. Those that finished found no error; the timeout was 8 minutes.
+
+| arguments of `bin/check-models` | states | CPU-seconds |
+| --- | --- | --- |
+| `merge TERM_COUNT=2 CUTS_PER_TERM=2 EPOCH_CHANGE=1 ACCEPTORS=R0+R1 NEXT_ACCEPTORS=R2+R3 RACING_ACCEPTORS=R1` | 56,893 | 6 |
+| `merge TERM_COUNT=2 CUTS_PER_TERM=1 EPOCH_CHANGE=1 REGION_COUNT=5 NEXT_ACCEPTORS=R0+R1+R2+R3+R4 NEXT_TERM_COUNT=1 RACING_ACCEPTORS=R1+R2` | 94,641 | 14 |
+| `merge TERM_COUNT=2 CUTS_PER_TERM=1 EPOCH_CHANGE=1 REGION_COUNT=5 ACCEPTORS=R0+R1+R2+R3+R4 NEXT_ACCEPTORS=R2+R3+R4 RACING_ACCEPTORS=R1+R2+R3+R4 NEXT_TERM_COUNT=1` | 1,253,761 | 157 |
+| `merge TERM_COUNT=2 CUTS_PER_TERM=1 REGION_COUNT=6 ACCEPTORS=R0+R1+R2+R3+R4 NON_ACCEPTOR_FIELDS=1` | 48,321 | 9 |
+| `merge TERM_COUNT=2 CUTS_PER_TERM=1 EPOCH_CHANGE=1 NEXT_ACCEPTORS=R1+R2+R3 RACING_ACCEPTORS=R1+R2 NON_ACCEPTOR_FIELDS=1 NEXT_TERM_COUNT=1` | 185,281 | 9 |
+| `merge TERM_COUNT=2 CUTS_PER_TERM=1 REGION_COUNT=6 ACCEPTORS=R0+R1+R2+R3+R4 NON_ACCEPTOR_FIELDS=1 VOTES=1` | unfinished |  |
+| `merge TERM_COUNT=2 CUTS_PER_TERM=1 EPOCH_CHANGE=1 NEXT_ACCEPTORS=R1+R2+R3 RACING_ACCEPTORS=R1+R2 NON_ACCEPTOR_FIELDS=1` | unfinished |  |
+| `durability REGION_COUNT=5` | 14,064,154 | 97 |
+| `durability CHANGE_COUNT=2` | 16,057,006 | 108 |
+| `durability REGION_COUNT=6 NEXT_ACCEPTORS=R3+R4+R5` | 14,171,785 | 128 |
+| `durability REGION_COUNT=3 CHANGE_COUNT=3 CUT_COUNT=4 ACCEPTORS=R0` | 8,489,542 | 61 |
+| `durability REGION_COUNT=5 ACCEPTORS=R0+R1+R2+R3+R4` | 17,025,934 | 126 |
+
+### What the models do not cover
+
+- **Liveness.** Complaints, failover and `isCutOff` work through imports. They need each acceptor to import any chain that no cut has covered for a heartbeat; no model checks that. The paragraph on the survivors is an argument only.
+  C3 is checked against a fixed set of failed regions: one that fails after the check can stop the new network epoch, within the limits of D3.
+- **Time:** the network time, expiry, deadlines, clock leads and days.
+- **Anything inside a region:** quorums, liars, handovers between voters and read-backs. A confirmation is taken as true. `agreement.pml` and `acceptance.pml` are unchanged.
+- **Contents:** which batches a cut covers, proofs by hash, attestations, archives, `TermHistory` and recoveries. The import rule is assumed for acceptors.
+- **The two models together,** and more than one change in `merge.pml`. `durability.pml` has no pending regions: an added acceptor is a promoted one there.
+
+## What the code must change
+
+`Topology` gets `acceptorIds`, in preference order, and the only definitions: `isAcceptor`, `getCoordinatorId`, `getMajoritySize`, `hasMajority(predicate)` and `findMajorityValue(function)`.
+The last three move from `MergeRules`, and range over the acceptors alone. Searching for `getMajoritySize` is not enough: the rows marked † compute a majority inline, and those marked ‡ start a count at 1 for the own region.
+
+| concern | class and method | becomes |
+| --- | --- | --- |
+| commits | `CommitTracker.findMajorityHeight`, `CutMerge.isCommittedByHeaders` | Counts the acceptors of the cut's network epoch. |
+| | `AcceptanceCollector.findMajorityHeight`, `isAwaited` | Counts and verifies only acceptors' votes. `coversOnlyHeldTransfers` keeps all chains. |
+| | `AcceptanceGate.tryAccept`, `findNewestHeldCut`; `AcceptanceVoter` | No votes in a non-acceptor, by the network epoch of its tip. The limit of 12 clusters counts acceptors. |
+| | `BatchUrgency.countMissingAcceptances` †, used by `LocalSpreader` | Takes the size from the topology, not from the own imports, and skips non-acceptors. |
+| | `TermHistory.appendTerm` †, `CutExecutor.recordTermEnd` | `coversAcceptances` counts the acceptors of the ended term's network epoch; false if that is not the current one. Hole 9. |
+| imports | `ImportRules.verifyImports`, `listImportHashes`; `CutMerge.verifyHeader`; `ProposalValidator.verifyMergeFields`, `verifyComplaints` | O4 for a non-acceptor; O5 and O7 otherwise. |
+| | `ImportRules.findImportableHeight` | Its result stays importable, but imports fall to none at a demotion, so its comment no longer holds. |
+| | `MergePlanner.createPlan`; `BatchBuilder.findDueNanos`, `computeHeartbeatDelayNanos`, `isAcceptingCuts`; `LeaderMonitor.trackExpectations` | A non-acceptor's batch is due for its records, reads, heartbeat or a new network epoch. An acceptor imports cuts, the other acceptors at a change of term, and chains that no cut has covered for a heartbeat. |
+| terms | `MergeRules.computeFields`, `findMajorityRequest` ‡, `isJoinedByMajority` ‡ | Drops non-acceptors from `peers` first, and returns O4's constants in a non-acceptor. |
+| | `MergeRules.getCoordinatorId` | O2. Its callers follow. |
+| | `CoordinatorMonitor.hasMajority` ‡, `selectTerm`, `getPreferredId`, `sampleClusters`; `ComplaintTally`; `TermRequestAge` | Runs only in acceptors. The rotation's length and the preferred index come from `acceptorIds`. |
+| | `RoleMoves.moveCoordinator`, `PeerDirectory.isPreferredCoordinator`, `computeFactors` | Refuses a non-acceptor. The preferred region is the first acceptor. |
+| | `BatchUrgency.isInSteadyTerm`, `ExchangeTiming.findLiveCoordinator`, `BatchPublisher.getStandbyIntervalNanos`, `AcceptanceLags.recordAcceptances`, `LocalAgreement.findStatus` | Hole 11. A non-acceptor's header is always steady, and has no lag of acceptance. |
+| | `ExchangeTiming.importsRecentOwnBatch` | A non-acceptor's empty imports are no sign of a broken link. |
+| availability | `WriteAvailability.isCutOff` ‡, `BatchBuilder.isIsolated` ‡ | Counts acceptors that import the own chain, or that advance. |
+| | `HealthMonitor.measureChainStalls` | The order needs the own chain, the coordinator's and a majority of the acceptors'. |
+| time, expiry | `CutExecutor.advanceNetworkTime`, `listExecutedTimesMillis`; `DayHistory.selectMajorityTime` † | Gets only the times of the acceptors of the cut's network epoch. The expiry of commands and reservations follows. |
+| | `ClockLeads.isImportedByMajority` † | Counts acceptors as importers. Every chain keeps its lead. |
+| | `MajorityClock.computeMaxTimeMillis`, `findImportedHeight`; `RegionClocks.listForeignChains` | Bounds only acceptors' clocks. `DeadlineGate` follows. |
+| | `ImportRules.importsCurrentDay` † ‡, from `BatchBuilder` and `ProposalValidator` | In an acceptor, counts the acceptors among its imports. Otherwise hole 7. |
+| | `BackupCommand.estimateTimeMillis` | Uses the acceptors' times. |
+| durability | `StoredHistory.confirmDepartures`, `isDepartureSize` | Also covers the start of the newest network epoch, for D4. |
+| | `HistoryRules.raiseDroppedSizes`, `OtherRegionsPoll.pollPrefix` | **Unchanged:** every active region must hold a prefix before one drops it, so any can be promoted. |
+| disks | `HistoryHandover.countConfirmations` †, `listSuccessorIds`; `RemainingClusters.listClusterIds` | A retired region of either role waits for a majority of the acceptors of one later network epoch (hole 12). A removed voter still asks its own region. |
+| | `HistoryHandover.streamPrefixWitnesses`, `DepartureCheck.pollFullRegions` | Hole 10. |
+| retirement | `LivenessCheck.findRetirementRefusal`, `startRetirementCheck`, `listRetiredIds`; `OperatorCommands.awaitRetirementCheck`, `awaitOrdering` | C3 on the command's resulting set, for both operations. Hole 8. |
+| | `RetirementPoll.confirmHistory` | Asks for a remaining acceptor. C4 and D4 use the same poll with a majority. |
+| | `RegionRules.retireRegion`, `isTopologyChangeDue`, `changeTopology` | C1 and C2. |
+| activation | `RulesActivation.applyOperation` † | Counts the reporting acceptors. `LivenessCheck.findActivationRefusal` still asks every live region. |
+| | `RegionRules.addRegion`, `activateCluster` | Keeps the pending region's role, and appends it to `acceptorIds` if it is an acceptor. |
+| divergence | `ReportTally.isConclusive` †, `DivergenceMonitor.listConfigurations` | A majority of the acceptors, and still at least two regions. Over all regions it could be unreachable after a tolerated loss. |
+| recovery | `OfflineExecution.executeAcceptedCuts`, `findAcceptedCut`; `PrefixProver`; `OldNetworkCheck` | No change: the commit rule follows, O4's cut is committed, and f + 1 voters of any region still prove entries. |
+| | `PrepareCommand`, `GenesisCommand`, `Ledger.applyRecovery` | The new genesis names its own acceptors. A network without a majority of its acceptors needs a recovery, however many other regions live. |
+| audit | `EntryReplayer.executeEntry`, `BackupVerifier.compareState` | The replay derives the roles from the commands, and the comparison includes them. |
+| clients | `Router`, `TopologyFollower`, `TrustedState`, the TypeScript client | No change: none counts regions. |
+| | `Administrator`, `StatusCommand`, `NetworkMonitor`, `Replica.getStatus`, `OperatorReads.describeCluster`, `OperatorClient`'s move of the coordinator | Shows each role, k, and whether the bound has renewed. D4. |
+| test kit | `DurabilityChecker.checkCut`, `checkPosition` †; `ReadBackChecker.checkMajority`; `Availability.evaluate` †; `OutageScenario`, `CombinedScenario`, `ChangeInjector`, `LastCopyFaults`; the timeline in `checker/` | Checks steps 1, 3 and 4 of the argument, and draws losses within D3. |
+| | `TimestampMerge`, `RoundMerge` | These baselines support only networks in which every region accepts. |
+
+### Encoding
+
+- **`TopologyEntry` keeps its bytes:** the network epoch, all cluster IDs in their old order, additions and retirements. A change of roles alone writes one with two empty lists, so network epochs
+  stay consecutive for clients of 0.5.0. `TrustedState.applyTopologyChange` accepts that. No new kind of entry is needed.
+- **The role is in the command's entry,** as two new operation types of rules version 6: `set_acceptors`, and `add_region` with a role. The two old forms of `add_region` add an acceptor.
+  A bank's client decodes no command entry. An auditor decodes all, and so must be upgraded, as for any new operation.
+- **`Topology.encode` is the trap.** `TopologyEntry` and the snapshot's `NetworkEpoch` both call it. The entry must get its own pair of network epoch and cluster IDs,
+  or a decoded `Topology` would claim that all regions accept. `NetworkEpoch` adds `acceptorIds` in the snapshots of rules version 6; older ones mean all regions.
+  A pending change and a pending region's role are ledger state too.
+- **The genesis** gets a new format version with the list, used only if some region is no acceptor. Other networks keep their bytes and IDs. A client of 0.5.0 cannot read such a genesis;
+  a network that must serve one starts with all regions, and uses the command.
+- **Headers keep their format,** since O4's values fit it. `DirectoryPage` and the statements say nothing about roles. `status` reads them from a new call, or from new protobuf fields outside the signed bytes.
