@@ -3,6 +3,7 @@ package io.kestrel.server;
 import io.kestrel.core.divergence.Repair;
 import io.kestrel.core.divergence.RepairRequired;
 import io.kestrel.core.runtime.MemoryBudget;
+import io.kestrel.core.stage.StageId;
 import io.kestrel.ledger.UnsupportedRulesException;
 import io.kestrel.server.config.ReplicaConfiguration;
 import io.kestrel.server.monitoring.AsyncLineWriter;
@@ -69,7 +70,7 @@ public final class ReplicaProcess {
   public void awaitTermination() {
     while (true) {
       try {
-        getServer().getReplicaThread().getTermination().join();
+        getServer().getThread(StageId.ORDERING).getTermination().join();
         return;
       } catch (CompletionException exception) {
         if (exception.getCause() instanceof RepairRequired required) {

@@ -27,6 +27,7 @@ import io.kestrel.server.monitoring.ReplicaMetrics;
 import io.kestrel.server.runtime.EventLoops;
 import io.kestrel.server.runtime.ReplicaThread;
 import io.kestrel.server.runtime.SoftwareVersion;
+import io.kestrel.server.runtime.StageThreads;
 import io.kestrel.server.runtime.WorkerPools;
 import io.kestrel.server.transport.NettyNetwork;
 import io.kestrel.server.transport.TlsAddressProber;
@@ -41,6 +42,9 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -55,7 +59,8 @@ public final class ReplicaServer implements AutoCloseable {
   /** Releases the resources, in the order in which they must be released. */
   private final Deque<Runnable> closeActions;
 
-  private final ReplicaThread replicaThread;
+  private final StageThreads threads;
+  private final ReplicaThread orderingThread;
   private final NettyNetwork network;
   private final ReplicaStorage storage;
   private final Replica replica;
@@ -78,9 +83,10 @@ public final class ReplicaServer implements AutoCloseable {
             genesis, settings.clusterId(), Ed25519.INSTANCE.derivePublicKey(identityKey));
 
     EventLoops loops = new EventLoops();
-    ReplicaThread thread = new ReplicaThread(loops.getReplicaLoop());
-    replicaThread = thread;
-    WorkerPools workers = new WorkerPools(thread, configuration.tuning().verificationThreadCount());
+    threads = new StageThreads(loops, 1);
+    ReplicaThread thread = threads.getThread(StageId.ORDERING);
+    orderingThread = thread;
+    WorkerPools workers = new WorkerPools(configuration.tuning().verificationThreadCount());
     Runnable stopThreads =
         () -> {
           thread.stop();
@@ -96,7 +102,7 @@ public final class ReplicaServer implements AutoCloseable {
                     configuration.dataDirectory(),
                     hooks::decorateDirectory,
                     thread,
-                    thread,
+                    threads.getThread(StageId.EXECUTION),
                     thread::fail),
             task -> Thread.ofPlatform().name("storage-open").start(task));
     TlsContexts tls;
@@ -113,9 +119,12 @@ public final class ReplicaServer implements AutoCloseable {
     network = new NettyNetwork(loops, thread, tls, log);
     ListenAddresses.bindAdvertised(
         "peer_listen_address", configuration.peerListenAddress(), log, network::bind);
-    storage = callOnReplicaThread(() -> hooks.decorateStorage(files.getStorage()));
-    StageRuntime runtime =
-        callOnReplicaThread(() -> hooks.decorateStage(new StageRuntime(thread, workers, thread)));
+    storage = callOnOrderingThread(() -> hooks.decorateStorage(files.getStorage()));
+    Map<StageId, StageRuntime> decorated =
+        callOnOrderingThread(() -> createRuntimes(workers, hooks));
+    Function<StageId, StageRuntime> runtimes =
+        stage -> Objects.requireNonNull(decorated.get(stage));
+    StageRuntime runtime = runtimes.apply(StageId.ORDERING);
     Environment environment =
         new Environment(
             runtime.scheduler(),
@@ -126,30 +135,30 @@ public final class ReplicaServer implements AutoCloseable {
             log);
     AddressProber prober = new TlsAddressProber(loops, thread, tls, log);
     replica =
-        callOnReplicaThread(
+        callOnOrderingThread(
             () ->
                 startReplica(
-                    genesis,
-                    identityKey,
-                    settings,
-                    environment,
-                    _ -> runtime,
-                    prober,
-                    hooks,
-                    repair));
+                    genesis, identityKey, settings, environment, runtimes, prober, hooks, repair));
 
-    SessionAcceptor acceptor = callOnReplicaThread(() -> hooks.decorateApi(replica.getApi()));
+    SessionAcceptor acceptor = callOnOrderingThread(() -> hooks.decorateApi(replica.getApi()));
+    threads.start();
     ApiEndpoint api =
         ListenAddresses.bindAdvertised(
             "api_listen_address",
             configuration.apiListenAddress(),
             log,
             address ->
-                new ApiEndpoint(address, tls.createApiContext(), loops, thread, acceptor, log));
+                new ApiEndpoint(
+                    address,
+                    tls.createApiContext(),
+                    loops,
+                    threads.getThread(StageId.API),
+                    acceptor,
+                    log));
     closeActions.addFirst(api::close);
     startMonitoring(
         configuration.metricsListenAddress(),
-        new ReplicaMetrics(log, thread, network, workers, api, configuration.dataDirectory()));
+        new ReplicaMetrics(log, threads, network, workers, api, configuration.dataDirectory()));
     log.recordEvent(
         "server_started",
         "version=%s region=%s networkId=%s peerAddress=%s apiAddress=%s",
@@ -184,17 +193,19 @@ public final class ReplicaServer implements AutoCloseable {
     }
   }
 
-  public ReplicaThread getReplicaThread() {
-    return replicaThread;
+  public ReplicaThread getThread(StageId stage) {
+    return threads.getThread(stage);
   }
 
   public ReplicaStorage getStorage() {
     return storage;
   }
 
-  /** Returns the status, which never completes if the replica has stopped. */
+  /** Returns the status, which never completes if a stage hangs or the replica has stopped. */
   public CompletableFuture<ReplicaStatus> getStatus() {
-    return replicaThread.submitQuery(replica::getStatus);
+    return threads
+        .awaitResponses()
+        .thenCompose(_ -> orderingThread.submitQuery(replica::getStatus));
   }
 
   /**
@@ -204,12 +215,12 @@ public final class ReplicaServer implements AutoCloseable {
   @Override
   public synchronized void close() {
     CompletableFuture<Void> handedOver = new CompletableFuture<>();
-    replicaThread.execute(
+    orderingThread.execute(
         () -> {
           replica.handOverRoles();
           completeAfterHandover(handedOver);
         });
-    CompletableFuture.anyOf(handedOver, replicaThread.getTermination().exceptionally(_ -> null))
+    CompletableFuture.anyOf(handedOver, orderingThread.getTermination().exceptionally(_ -> null))
         .completeOnTimeout(null, HANDOVER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
         .join();
     closeActions.forEach(Runnable::run);
@@ -218,7 +229,7 @@ public final class ReplicaServer implements AutoCloseable {
 
   private void completeAfterHandover(CompletableFuture<Void> handedOver) {
     // The first check is delayed as well, so that the messages of the handover have been written.
-    replicaThread.schedule(
+    orderingThread.schedule(
         HANDOVER_POLL_NANOS,
         () -> {
           if (replica.holdsRoles()) {
@@ -239,6 +250,18 @@ public final class ReplicaServer implements AutoCloseable {
               address -> new MonitoringEndpoint(address, this::getStatus, metrics));
       closeActions.addFirst(monitoring::close);
     }
+  }
+
+  private Map<StageId, StageRuntime> createRuntimes(WorkerPools workers, ServerHooks hooks) {
+    Map<StageId, StageRuntime> runtimes = new EnumMap<>(StageId.class);
+    for (StageId stage : StageId.values()) {
+      ReplicaThread thread = threads.getThread(stage);
+      runtimes.put(
+          stage,
+          hooks.decorateStage(
+              new StageRuntime(stage, thread, workers.createWorkers(thread), thread)));
+    }
+    return runtimes;
   }
 
   private Replica startReplica(
@@ -287,9 +310,9 @@ public final class ReplicaServer implements AutoCloseable {
   }
 
   /** Waits for {@code step}, and rethrows the failure that stops the replica before it ends. */
-  private <T> T callOnReplicaThread(Supplier<T> step) {
-    CompletableFuture<T> result = replicaThread.submitQuery(step);
-    Futures.joinUnwrapped(CompletableFuture.anyOf(result, replicaThread.getTermination()));
+  private <T> T callOnOrderingThread(Supplier<T> step) {
+    CompletableFuture<T> result = orderingThread.submitQuery(step);
+    Futures.joinUnwrapped(CompletableFuture.anyOf(result, orderingThread.getTermination()));
     return result.join();
   }
 }

@@ -4,6 +4,7 @@ import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.NetworkListener;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.stage.StageId;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.server.ReplicaServer;
@@ -31,7 +32,7 @@ final class InProcessLink implements ServerHooks, Network {
   }
 
   void connectReplica(ReplicaServer server) {
-    replicaThread = server.getReplicaThread();
+    replicaThread = server.getThread(StageId.ORDERING);
     for (InProcessLink peer : links.values()) {
       peer.deliverEvent(receiver -> receiver.onConnected(identityKey));
       deliverEvent(receiver -> receiver.onConnected(peer.identityKey));

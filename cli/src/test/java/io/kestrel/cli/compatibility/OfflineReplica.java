@@ -7,6 +7,7 @@ import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.NetworkListener;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.stage.StageId;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.merkle.MerkleFrontier;
@@ -58,7 +59,7 @@ final class OfflineReplica {
       assertThat(status.sync().historyComplete()).as("%s", status).isEqualTo(isComplete);
       assertThat(
               server
-                  .getReplicaThread()
+                  .getThread(StageId.EXECUTION)
                   .submitQuery(() -> server.getStorage().entries().copyFrontier().getTreeHead())
                   .thenApply(StoredLedger::formatTreeHead)
                   .join())

@@ -10,12 +10,12 @@ import java.util.concurrent.Executor;
  *
  * @param inbox runs tasks in the order of their submission by all senders. Thread-safe.
  */
-public record StageRuntime(Scheduler scheduler, Workers workers, Executor inbox) {
+public record StageRuntime(StageId stage, Scheduler scheduler, Workers workers, Executor inbox) {
   public StageRuntime withScheduler(Scheduler newScheduler) {
-    return new StageRuntime(newScheduler, workers, inbox);
+    return new StageRuntime(stage, newScheduler, workers, inbox);
   }
 
   public StageRuntime withWorkers(Workers newWorkers) {
-    return new StageRuntime(scheduler, newWorkers, inbox);
+    return new StageRuntime(stage, scheduler, newWorkers, inbox);
   }
 }

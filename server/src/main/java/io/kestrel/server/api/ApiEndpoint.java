@@ -43,9 +43,9 @@ public final class ApiEndpoint implements AutoCloseable {
       SessionAcceptor acceptor,
       Diagnostics diagnostics)
       throws IOException {
-    limiter = new ConnectionLimiter(loops.getReplicaLoop(), diagnostics);
-    connectionLoops = new ApiLoopGroup(loops.getReplicaLoop());
-    SessionEventQueue events = new SessionEventQueue(loops.getReplicaLoop(), replicaThread);
+    limiter = new ConnectionLimiter(replicaThread.getLoop(), diagnostics);
+    connectionLoops = new ApiLoopGroup(replicaThread.getLoop());
+    SessionEventQueue events = new SessionEventQueue(replicaThread.getLoop(), replicaThread);
     ServerServiceDefinition service =
         ServerServiceDefinition.builder(KestrelGrpc.SERVICE_NAME)
             .addMethod(

@@ -20,7 +20,7 @@ final class ApiLoopGroup extends MultiThreadIoEventLoopGroup {
   private final AtomicInteger replicaLoopConnectionCount = new AtomicInteger();
 
   ApiLoopGroup(EventLoop replicaLoop) {
-    super(1, new DefaultThreadFactory("api", true), EventLoops.createIoHandlerFactory());
+    super(1, new DefaultThreadFactory("api-sockets", true), EventLoops.createIoHandlerFactory());
     this.replicaLoop = replicaLoop;
   }
 

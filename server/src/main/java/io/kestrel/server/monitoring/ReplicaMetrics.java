@@ -9,10 +9,11 @@ import io.kestrel.core.replica.ReplicaStatus;
 import io.kestrel.core.replica.ReplicaStatus.ChainStatus;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers.Pool;
+import io.kestrel.core.stage.StageId;
 import io.kestrel.ledger.MemberRole;
 import io.kestrel.server.api.ApiEndpoint;
-import io.kestrel.server.runtime.ReplicaThread;
 import io.kestrel.server.runtime.SoftwareVersion;
+import io.kestrel.server.runtime.StageThreads;
 import io.kestrel.server.runtime.WorkerPools;
 import io.kestrel.server.transport.DatagramStatistics;
 import io.kestrel.server.transport.NettyNetwork;
@@ -33,7 +34,7 @@ public final class ReplicaMetrics {
   private static final double MILLIS_PER_SECOND = 1_000;
 
   private final EventLog log;
-  private final ReplicaThread replicaThread;
+  private final StageThreads threads;
   private final NettyNetwork network;
   private final WorkerPools workers;
   private final ApiEndpoint api;
@@ -41,13 +42,13 @@ public final class ReplicaMetrics {
 
   public ReplicaMetrics(
       EventLog log,
-      ReplicaThread replicaThread,
+      StageThreads threads,
       NettyNetwork network,
       WorkerPools workers,
       ApiEndpoint api,
       Path dataDirectory) {
     this.log = log;
-    this.replicaThread = replicaThread;
+    this.threads = threads;
     this.network = network;
     this.workers = workers;
     this.api = api;
@@ -76,7 +77,7 @@ public final class ReplicaMetrics {
       HealthMetrics.addVoterMetrics(page, status.ordering(), status.health());
     }
     Map<String, Long> queueDepths = new TreeMap<>(status.queueDepths());
-    queueDepths.put("replica_thread", replicaThread.countQueuedEvents());
+    queueDepths.put("replica_thread", threads.getThread(StageId.ORDERING).countQueuedEvents());
     page.addValues("kestrel_queue_depth", "The items that wait in a queue.", "queue", queueDepths);
     addConnectionMetrics(page);
     addProcessMetrics(page);

@@ -17,13 +17,15 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A replica's three event loops. They use epoll where it is available, whose timers are precise to
+ * A replica's event loops. They use epoll where it is available, whose timers are precise to
  * microseconds, and otherwise NIO, whose timers are precise to a millisecond.
  */
 public final class EventLoops implements AutoCloseable {
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
 
-  private final EventLoopGroup replicaGroup = createGroup("replica");
+  private final EventLoopGroup replicaGroup = createGroup("ordering");
+  private final EventLoopGroup executionGroup = createGroup("execution");
+  private final EventLoopGroup apiGroup = createGroup("api");
   private final EventLoopGroup backgroundGroup = createGroup("background");
   private final EventLoopGroup datagramGroup = createGroup("datagram");
 
@@ -44,9 +46,18 @@ public final class EventLoops implements AutoCloseable {
         1, new DefaultThreadFactory(name, true), createIoHandlerFactory());
   }
 
-  /** Returns the loop that runs the state machines, the ordering connections and a few clients. */
+  /** Returns the loop that runs the ordering stage and the connections of that stage. */
   public EventLoop getReplicaLoop() {
     return replicaGroup.next();
+  }
+
+  /** Like each loop, this one starts its thread with its first task. */
+  EventLoop getExecutionLoop() {
+    return executionGroup.next();
+  }
+
+  EventLoop getApiLoop() {
+    return apiGroup.next();
   }
 
   /** Returns the loop that accepts connections, and runs peer handshakes and bulk connections. */
@@ -63,7 +74,9 @@ public final class EventLoops implements AutoCloseable {
   @Override
   public void close() {
     for (EventLoopGroup group :
-        new EventLoopGroup[] {datagramGroup, backgroundGroup, replicaGroup}) {
+        new EventLoopGroup[] {
+          datagramGroup, backgroundGroup, apiGroup, executionGroup, replicaGroup
+        }) {
       group
           .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
           .awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);

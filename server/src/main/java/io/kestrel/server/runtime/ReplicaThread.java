@@ -22,14 +22,29 @@ import java.util.function.Supplier;
  */
 public final class ReplicaThread implements Scheduler, Executor {
   private final EventLoop loop;
-  private final long originNanos = System.nanoTime();
-  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final long originNanos;
+  private final CompletableFuture<Void> termination;
 
   /** The tasks of one period share a timer. Guarded by this. */
   private final Map<Long, List<Runnable>> tasksByPeriodNanos = new HashMap<>();
 
   public ReplicaThread(EventLoop loop) {
+    this(loop, System.nanoTime(), new CompletableFuture<>());
+  }
+
+  private ReplicaThread(EventLoop loop, long originNanos, CompletableFuture<Void> termination) {
     this.loop = loop;
+    this.originNanos = originNanos;
+    this.termination = termination;
+  }
+
+  /** Returns a thread of the same replica on {@code otherLoop}. Either one's failure stops both. */
+  ReplicaThread createSibling(EventLoop otherLoop) {
+    return new ReplicaThread(otherLoop, originNanos, termination);
+  }
+
+  public EventLoop getLoop() {
+    return loop;
   }
 
   /** Runs {@code event} now, unless the replica has stopped. The caller is on the event loop. */

@@ -1,19 +1,17 @@
 package io.kestrel.server.runtime;
 
 import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.runtime.Workers.Pool;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 
-/** The worker threads. They start on demand and end when idle. */
-public final class WorkerPools implements Workers, AutoCloseable {
+/** The worker threads, which all stages share. They start on demand and end when idle. */
+public final class WorkerPools implements AutoCloseable {
   private static final int CERTIFICATE_THREAD_COUNT = 2;
   private static final int READ_THREAD_COUNT = 2;
   private static final int MAINTENANCE_THREAD_COUNT = 6;
@@ -22,15 +20,10 @@ public final class WorkerPools implements Workers, AutoCloseable {
   private static final int ARCHIVE_PROBE_THREAD_COUNT = 2;
   private static final int IDLE_TIMEOUT_SECONDS = 30;
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 10;
-  private static final long WAKEUP_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
-  private final ReplicaThread replicaThread;
   private final Map<Pool, ThreadPoolExecutor> executors = new EnumMap<>(Pool.class);
-  private final CpuPressureSampler pressureSampler = CpuPressureSampler.createForCallingThread();
-  private volatile long lastWakeupNanos = System.nanoTime();
 
-  public WorkerPools(ReplicaThread replicaThread, int verificationThreadCount) {
-    this.replicaThread = replicaThread;
+  public WorkerPools(int verificationThreadCount) {
     addPool(Pool.VERIFICATION, verificationThreadCount);
     addPool(Pool.CERTIFICATES, CERTIFICATE_THREAD_COUNT);
     addPool(Pool.READS, READ_THREAD_COUNT);
@@ -67,54 +60,13 @@ public final class WorkerPools implements Workers, AutoCloseable {
                 : Thread.NORM_PRIORITY));
   }
 
-  private ThreadPoolExecutor getExecutor(Pool pool) {
+  ThreadPoolExecutor getExecutor(Pool pool) {
     return Objects.requireNonNull(executors.get(pool));
   }
 
-  @Override
-  public <T> void submit(Pool pool, Supplier<T> task, Consumer<T> onResult) {
-    getExecutor(pool)
-        .execute(
-            () -> {
-              try {
-                T result = task.get();
-                returnResult(pool, () -> onResult.accept(result));
-              } catch (Throwable failure) {
-                replicaThread.fail(failure);
-              }
-            });
-  }
-
-  /**
-   * Waking the replica thread costs about as much as checking a signature. While more checks are
-   * queued their results share a wake-up; the last one finds the queue empty and always wakes it.
-   */
-  private void returnResult(Pool pool, Runnable delivery) {
-    // Queued before the check, so that the wake-up of any later task covers it.
-    replicaThread.executeLazily(delivery);
-    long nowNanos = System.nanoTime();
-    if (pool != Pool.VERIFICATION
-        || getQueueLength(pool) == 0
-        || nowNanos - lastWakeupNanos >= WAKEUP_INTERVAL_NANOS) {
-      lastWakeupNanos = nowNanos;
-      replicaThread.execute(() -> {});
-    }
-  }
-
-  /** Uses the common pool, since subtasks in the caller's own pool could wait behind the caller. */
-  @Override
-  public <T> List<T> runSubtasks(List<Supplier<T>> subtasks) {
-    return subtasks.parallelStream().map(Supplier::get).toList();
-  }
-
-  @Override
-  public long getMaxHeapBytes() {
-    return Runtime.getRuntime().maxMemory();
-  }
-
-  @Override
-  public long sampleCpuPressurePercent() {
-    return pressureSampler.samplePercent();
+  /** Returns these workers for a stage that runs on {@code thread}, which gets the results. */
+  public Workers createWorkers(ReplicaThread thread) {
+    return new StageWorkers(this, thread);
   }
 
   public int getQueueLength(Pool pool) {

@@ -4,6 +4,7 @@ import static io.kestrel.server.Await.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.runtime.Workers.Pool;
 import io.kestrel.protocol.VerificationException;
 import java.util.ArrayList;
@@ -19,12 +20,13 @@ import org.junit.jupiter.api.Test;
 class ReplicaThreadTest {
   private final EventLoops loops = new EventLoops();
   private final ReplicaThread thread = new ReplicaThread(loops.getReplicaLoop());
-  private final WorkerPools workers = new WorkerPools(thread, 2);
+  private final WorkerPools pools = new WorkerPools(2);
+  private final Workers workers = pools.createWorkers(thread);
   private final List<String> events = new CopyOnWriteArrayList<>();
 
   @AfterEach
   void stopThreads() {
-    workers.close();
+    pools.close();
     loops.close();
   }
 

@@ -7,14 +7,18 @@ import io.kestrel.core.merge.MergeProtocol;
 import io.kestrel.core.replica.Replica;
 import io.kestrel.core.replica.ReplicaStatus;
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.stage.StageId;
 import io.kestrel.core.stage.StageRuntime;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.merkle.TreeHead;
+import io.kestrel.server.ReplicaServer;
 import io.kestrel.server.ServerHooks;
 import io.kestrel.server.monitoring.DurationTotal;
+import io.kestrel.server.monitoring.EventLog;
+import io.kestrel.server.runtime.ReplicaThread;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.testkit.agent.AgentInstruction.Impairments;
 import io.kestrel.testkit.byzantine.Liar;
@@ -24,11 +28,13 @@ import io.kestrel.testkit.emulation.IsolatableApi;
 import io.kestrel.testkit.emulation.SteppedClock;
 import io.kestrel.testkit.emulation.SyncDelay;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Wraps a real replica's ports and imposes the runner's instructions. Used on the replica thread.
+ * Wraps a real replica's ports and imposes the runner's instructions. Each port is used on its
+ * stage's thread.
  */
 final class ReplicaAgent implements ServerHooks {
   private final SyncDelay syncDelay = new SyncDelay();
@@ -52,7 +58,7 @@ final class ReplicaAgent implements ServerHooks {
     this.impairments = impairments;
   }
 
-  /** Thread-safe, since the replica thread may be waiting for the disk. */
+  /** Thread-safe, since a stage may be waiting for the disk. */
   SyncDelay getSyncDelay() {
     return syncDelay;
   }
@@ -90,31 +96,58 @@ final class ReplicaAgent implements ServerHooks {
   @Override
   public SessionAcceptor decorateApi(SessionAcceptor realApi) {
     api = new IsolatableApi(liar.decorateApi(realApi));
-    applyImpairments();
+    isolateApi(impairments.links().isolated());
     return api;
   }
 
-  Observation executeInstruction(
-      AgentInstruction instruction,
-      Map<String, Long> eventCounts,
-      Map<String, DurationTotal> stages) {
+  /** Visits the stages in turn, starting on ordering's. Never completes if the replica stops. */
+  CompletableFuture<Observation> executeInstruction(
+      AgentInstruction instruction, ReplicaServer server, EventLog log) {
+    ReplicaThread ordering = server.getThread(StageId.ORDERING);
+    return ordering
+        .submitQuery(() -> updateImpairments(instruction))
+        .thenCompose(
+            isolated -> server.getThread(StageId.API).submitQuery(() -> isolateApi(isolated)))
+        .thenCompose(
+            _ -> server.getThread(StageId.EXECUTION).submitQuery(() -> observeLedger(instruction)))
+        .thenCompose(
+            head ->
+                ordering.submitQuery(
+                    () -> createObservation(head, log.getCounts(), log.getDurations())));
+  }
+
+  /** Returns whether the replica is isolated. */
+  boolean updateImpairments(AgentInstruction instruction) {
     if (instruction.impairments() != null) {
       impairments = instruction.impairments();
       applyImpairments();
     }
+    return impairments.links().isolated();
+  }
+
+  private boolean isolateApi(boolean isolated) {
+    requireNonNull(api).setIsolated(isolated);
+    return isolated;
+  }
+
+  private TreeHead observeLedger(AgentInstruction instruction) {
     if (instruction.corruption() != null) {
       instruction
           .corruption()
           .applyTo(requireNonNull(replica).getLedger(), requireNonNull(entries));
     }
+    return requireNonNull(entries).copyFrontier().getTreeHead();
+  }
+
+  private Observation createObservation(
+      TreeHead head, Map<String, Long> eventCounts, Map<String, DurationTotal> stages) {
     ReplicaStatus status = requireNonNull(replica).getStatus();
-    TreeHead head = requireNonNull(entries).copyFrontier().getTreeHead();
     return new Observation(
         status.ordering(),
         status.writeRefusal() == null,
         head.size(),
         head.root().toString(),
-        entries.getMissingRanges().isEmpty(),
+        requireNonNull(entries).getMissingRanges().isEmpty(),
         status.sync(),
         requireNonNull(network).getWideAreaBytesSent(),
         importedBytes,
@@ -136,8 +169,5 @@ final class ReplicaAgent implements ServerHooks {
     requireNonNull(network).setConditions(impairments.links());
     clockOffsetMillis.set(impairments.clockOffsetMillis());
     liar.setBehaviors(impairments.behaviors());
-    if (api != null) {
-      api.setIsolated(impairments.links().isolated());
-    }
   }
 }

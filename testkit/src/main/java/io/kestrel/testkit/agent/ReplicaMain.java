@@ -3,8 +3,10 @@ package io.kestrel.testkit.agent;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.core.merge.MergeProtocol;
+import io.kestrel.core.stage.StageId;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.server.ReplicaProcess;
+import io.kestrel.server.ReplicaServer;
 import io.kestrel.server.config.ReplicaConfiguration;
 import io.kestrel.server.runtime.ReplicaThread;
 import io.kestrel.support.GenesisFile;
@@ -13,7 +15,6 @@ import io.kestrel.testkit.baseline.MergeProtocols;
 import io.kestrel.testkit.byzantine.Liar;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -78,8 +79,8 @@ public final class ReplicaMain {
 
   /**
    * Repeats the instruction on the next server if a repair stops the current one first. Returns
-   * {@code previous} if a delayed sync blocks the replica thread, since only the next instruction
-   * can end the delay.
+   * {@code previous} if a delayed sync blocks a stage, since only the next instruction can end the
+   * delay.
    */
   private static Observation executeInstruction(
       AgentInstruction instruction,
@@ -87,13 +88,10 @@ public final class ReplicaMain {
       ReplicaProcess process,
       @Nullable Observation previous) {
     while (true) {
-      ReplicaThread thread = process.getServer().getReplicaThread();
-      Map<String, Long> eventCounts = process.getLog().getCounts();
+      ReplicaServer server = process.getServer();
+      ReplicaThread thread = server.getThread(StageId.ORDERING);
       CompletableFuture<Observation> result =
-          thread.submitQuery(
-              () ->
-                  agent.executeInstruction(
-                      instruction, eventCounts, process.getLog().getDurations()));
+          agent.executeInstruction(instruction, server, process.getLog());
       while (!result.isDone()) {
         try {
           return result.copy().orTimeout(1, TimeUnit.SECONDS).join();

@@ -21,24 +21,24 @@ import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.server.ServerHooks;
 import io.kestrel.testkit.workload.Action.Behavior;
-import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Wraps a real replica in every Byzantine behavior, each of which is off until it is switched on.
- * Used on the replica thread.
+ * The switches and counters are thread-safe, since ordering and the API both use them.
  */
 public final class Liar implements ServerHooks {
   private final Genesis genesis;
   private final int clusterId;
   private final KeptEpochKeys keptKeys;
-  private final Map<Behavior, Long> attemptCounts = new EnumMap<>(Behavior.class);
-  private Set<Behavior> activeBehaviors = Set.of();
+  private final Map<Behavior, Long> attemptCounts = new ConcurrentHashMap<>();
+  private volatile Set<Behavior> activeBehaviors = Set.of();
   private boolean hasInsertedRequest;
 
   // Replaced at each start of the replica.

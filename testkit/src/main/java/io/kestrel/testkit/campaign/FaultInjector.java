@@ -1,5 +1,6 @@
 package io.kestrel.testkit.campaign;
 
+import io.kestrel.core.stage.StageId;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.testkit.disk.SimulatedDisk;
 import io.kestrel.testkit.simulator.Host;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -59,6 +61,8 @@ final class FaultInjector {
       case PERIODIC_PAUSE -> pausePeriodically(selectLeaderOrSubset(replica, region));
       case HUNG_DISK -> hangDisks(selectLeaderOrSubset(replica, region));
       case CPU_STARVATION -> starveCpu(random.nextBoolean() ? region : selectSubset(region));
+      case STAGE_STALL -> stallStages(selectStageReplicas(replica, region));
+      case STAGE_LAG -> delayStages(selectStageReplicas(replica, region));
       case ISOLATION -> isolate(findLeaderOr(replica).getHost());
       case PARTITION -> partitionRegions();
       case BROKEN_LINKS -> breakLinks();
@@ -124,6 +128,40 @@ final class FaultInjector {
         FaultKind.CPU_STARVATION,
         listNames(replicas) + " maxPause=" + maxPause,
         () -> starvations.forEach(Cancellable::cancel));
+  }
+
+  private List<SimulatedReplica> selectStageReplicas(
+      SimulatedReplica replica, List<SimulatedReplica> region) {
+    return random.nextInt(3) == 0 ? region : selectLeaderOrSubset(replica, region);
+  }
+
+  private void stallStages(List<SimulatedReplica> replicas) {
+    StageId stage = selectRandom(List.of(StageId.values()));
+    List<Cancellable> stalls = replicas.stream().map(replica -> replica.stallStage(stage)).toList();
+    timeline.addFault(
+        FaultKind.STAGE_STALL,
+        listNames(replicas) + " stage=" + stage,
+        () -> stalls.forEach(Cancellable::cancel));
+  }
+
+  /** Delays the messages to one stage, or makes each of its tasks expensive. */
+  private void delayStages(List<SimulatedReplica> replicas) {
+    StageId stage = selectRandom(List.of(StageId.values()));
+    boolean hasSlowTasks = random.nextInt(3) == 0;
+    Duration delay =
+        hasSlowTasks
+            ? Duration.ofNanos(125_000L << random.nextInt(6))
+            : Duration.ofMillis(4L << random.nextInt(9));
+    BiConsumer<SimulatedReplica, Duration> setDelay =
+        hasSlowTasks
+            ? (replica, duration) -> replica.setStageTaskDuration(stage, duration)
+            : (replica, duration) -> replica.setStageDelay(stage, duration);
+    replicas.forEach(replica -> setDelay.accept(replica, delay));
+    timeline.addFault(
+        FaultKind.STAGE_LAG,
+        "%s stage=%s hasSlowTasks=%s delay=%s"
+            .formatted(listNames(replicas), stage, hasSlowTasks, delay),
+        () -> replicas.forEach(replica -> setDelay.accept(replica, Duration.ZERO)));
   }
 
   private void isolate(Host host) {

@@ -416,7 +416,7 @@ public final class SimulatedReplica {
         simulation.getNetwork().createEndpoint(host, member, process, diagnostics);
     Map<StageId, StageRuntime> runtimes = new EnumMap<>(StageId.class);
     for (StageId stage : StageId.values()) {
-      runtimes.put(stage, hooks.decorateStage(process.getStage(stage).getRuntime()));
+      runtimes.put(stage, hooks.decorateStage(process.getStage(stage).createRuntime(stage)));
     }
     StageRuntime ordering = Objects.requireNonNull(runtimes.get(StageId.ORDERING));
     Environment environment =

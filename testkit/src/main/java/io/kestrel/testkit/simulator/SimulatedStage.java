@@ -1,6 +1,7 @@
 package io.kestrel.testkit.simulator;
 
 import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.stage.StageId;
 import io.kestrel.core.stage.StageRuntime;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -40,8 +41,8 @@ public final class SimulatedStage implements Scheduler, Workers, Executor {
     this.random = random;
   }
 
-  StageRuntime getRuntime() {
-    return new StageRuntime(this, this, this);
+  StageRuntime createRuntime(StageId stage) {
+    return new StageRuntime(stage, this, this, this);
   }
 
   /** Delays the messages from other stages by up to {@code nanos} more. They stay in order. */

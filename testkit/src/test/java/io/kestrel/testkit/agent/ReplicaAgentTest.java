@@ -10,7 +10,6 @@ import io.kestrel.testkit.simulator.Simulation;
 import io.kestrel.testkit.simulator.SimulationSettings;
 import io.kestrel.testkit.workload.Action.Behavior;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -27,8 +26,7 @@ class ReplicaAgentTest {
     // The replica erases its key of epoch 0 meanwhile.
     simulation.runFor(Duration.ofSeconds(5));
 
-    agent.executeInstruction(
-        new AgentInstruction(createImpairments(Set.of(Behavior.FORGE)), null), Map.of(), Map.of());
+    agent.updateImpairments(new AgentInstruction(createImpairments(Set.of(Behavior.FORGE)), null));
     simulation.runFor(Duration.ofSeconds(2));
 
     assertThat(liar.getAttemptCounts().get(Behavior.FORGE)).isPositive();
