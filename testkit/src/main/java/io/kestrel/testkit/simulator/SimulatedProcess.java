@@ -16,7 +16,6 @@ import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a program, which can be paused, and killed for good. A replica uses all its stages. As
@@ -26,13 +25,20 @@ public final class SimulatedProcess implements Scheduler, Workers {
   /** The wall clock at virtual time 0: 2027-01-01T00:00:00Z. */
   static final long START_MILLIS = 1_798_761_600_000L;
 
+  /**
+   * One event of any thread.
+   *
+   * @param isContinuation whether it continues another stage's task, whose time on the core covers
+   *     both
+   */
+  record Task(Runnable action, boolean isContinuation) {}
+
   private final EventQueue events;
   private final RandomGenerator random;
   private final Consumer<RuntimeException> onFailure;
-  private final List<Runnable> deferred = new ArrayList<>();
-  private final Deque<Runnable> runQueue = new ArrayDeque<>();
+  private final List<Task> deferred = new ArrayList<>();
+  private final Deque<Task> runQueue = new ArrayDeque<>();
   private final Map<StageId, SimulatedStage> stages = new EnumMap<>(StageId.class);
-  private @Nullable SimulatedStage runningStage;
   private long meanTaskNanos;
   private boolean busy;
   private long maxHeapBytes = Workers.super.getMaxHeapBytes();
@@ -55,11 +61,6 @@ public final class SimulatedProcess implements Scheduler, Workers {
     return stages.computeIfAbsent(stage, _ -> new SimulatedStage(this, events, random));
   }
 
-  /** Returns the stage whose task is running, or null. */
-  @Nullable SimulatedStage findRunningStage() {
-    return runningStage;
-  }
-
   public boolean isAlive() {
     return alive;
   }
@@ -73,7 +74,7 @@ public final class SimulatedProcess implements Scheduler, Workers {
   public void setPaused(boolean paused) {
     this.paused = paused;
     if (!paused) {
-      List<Runnable> tasks = List.copyOf(deferred);
+      List<Task> tasks = List.copyOf(deferred);
       deferred.clear();
       tasks.forEach(this::runOnCore);
     }
@@ -121,31 +122,18 @@ public final class SimulatedProcess implements Scheduler, Workers {
     getStage(StageId.ORDERING).runTask(task);
   }
 
-  void runOnCore(@Nullable SimulatedStage stage, Runnable task) {
-    runOnCore(
-        () -> {
-          SimulatedStage outerStage = runningStage;
-          runningStage = stage;
-          try {
-            task.run();
-          } finally {
-            runningStage = outerStage;
-          }
-        });
-  }
-
-  private void runOnCore(Runnable task) {
+  void runOnCore(Task task) {
     if (alive && paused) {
       deferred.add(task);
     } else if (alive && busy) {
       runQueue.add(task);
     } else if (alive) {
-      if (meanTaskNanos > 0) {
+      if (meanTaskNanos > 0 && !task.isContinuation()) {
         busy = true;
         events.schedule((long) (meanTaskNanos * random.nextExponential()), this::runQueuedTasks);
       }
       try {
-        task.run();
+        task.action().run();
       } catch (RuntimeException exception) {
         onFailure.accept(exception);
       }
@@ -176,7 +164,7 @@ public final class SimulatedProcess implements Scheduler, Workers {
 
   /** Runs {@code task} outside all stages, like a worker or a disk's thread. */
   void scheduleInBackground(long delayNanos, Runnable task) {
-    events.schedule(delayNanos, () -> runOnCore(null, task));
+    events.schedule(delayNanos, () -> runOnCore(new Task(task, /* isContinuation= */ false)));
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.kestrel.core.stage.StageId;
 import io.kestrel.core.stage.StageRuntime;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
+import io.kestrel.testkit.simulator.SimulatedProcess.Task;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executor;
@@ -27,7 +28,7 @@ public final class SimulatedStage implements Scheduler, Workers, Executor {
   private final SimulatedProcess process;
   private final EventQueue events;
   private final RandomGenerator random;
-  private final Deque<Runnable> runQueue = new ArrayDeque<>();
+  private final Deque<Task> runQueue = new ArrayDeque<>();
   private final Deque<Runnable> inbox = new ArrayDeque<>();
   private long maxInboxDelayNanos = MAX_WAKEUP_NANOS;
   private long meanTaskNanos;
@@ -62,6 +63,10 @@ public final class SimulatedStage implements Scheduler, Workers, Executor {
 
   /** Runs {@code task} on this thread now, or after the tasks that wait for it. */
   public void runTask(Runnable task) {
+    addTask(new Task(task, /* isContinuation= */ false));
+  }
+
+  private void addTask(Task task) {
     if (process.isAlive()) {
       runQueue.add(task);
       runQueuedTasks();
@@ -74,7 +79,7 @@ public final class SimulatedStage implements Scheduler, Workers, Executor {
         isBusy = true;
         events.schedule((long) (meanTaskNanos * random.nextExponential()), this::finishTask);
       }
-      process.runOnCore(this, runQueue.remove());
+      process.runOnCore(runQueue.remove());
     }
   }
 
@@ -89,7 +94,9 @@ public final class SimulatedStage implements Scheduler, Workers, Executor {
     inbox.add(message);
     if (!isDeliveryScheduled) {
       isDeliveryScheduled = true;
-      schedule(random.nextLong(maxInboxDelayNanos), this::deliverMessages);
+      events.schedule(
+          random.nextLong(maxInboxDelayNanos),
+          () -> addTask(new Task(this::deliverMessages, /* isContinuation= */ true)));
     }
   }
 
