@@ -6,11 +6,11 @@ import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.LeaderLocator;
 import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.MergeRules;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CertifiedBatch;
@@ -42,7 +42,7 @@ public final class AcceptanceCollector implements ChainListener {
   private final SigningContext signing;
   private final ChainStore chains;
   private final CutExecutor executor;
-  private final Ledger ledger;
+  private final ViewHolder views;
   private final PeerDirectory directory;
   private final LeaderLocator leaderLocator;
   private final Environment environment;
@@ -58,14 +58,14 @@ public final class AcceptanceCollector implements ChainListener {
       SigningContext signing,
       ChainStore chains,
       CutExecutor executor,
-      Ledger ledger,
+      ViewHolder views,
       PeerDirectory directory,
       LeaderLocator leaderLocator,
       Environment environment) {
     this.signing = signing;
     this.chains = chains;
     this.executor = executor;
-    this.ledger = ledger;
+    this.views = views;
     this.directory = directory;
     this.leaderLocator = leaderLocator;
     this.environment = environment;
@@ -75,7 +75,7 @@ public final class AcceptanceCollector implements ChainListener {
   public void onBatchAppended(Chain chain, CertifiedBatch batch, Payload payload) {
     int clusterId = chain.getClusterId();
     if (!payload.commands().isEmpty() || payload.nextConfiguration() != null) {
-      getCommandHeights(clusterId).headSet(executor.getExecutedHeight(clusterId), true).clear();
+      getCommandHeights(clusterId).headSet(views.getExecutedHeight(clusterId), true).clear();
       getCommandHeights(clusterId).add(chain.getHeight());
     }
     if (!talliesByClusterId.isEmpty()) {
@@ -104,9 +104,9 @@ public final class AcceptanceCollector implements ChainListener {
 
   private boolean isAwaited(Acceptance acceptance) {
     CutId cut = acceptance.cut();
-    CutId executed = executor.getExecutedCut();
+    CutId executed = views.getExecutedCut();
     int clusterId = acceptance.clusterId();
-    return ledger.getTopology().clusterIds().contains(clusterId)
+    return views.getLedger().getTopology().clusterIds().contains(clusterId)
         && acceptance.epoch() == chains.getChain(clusterId).getConfiguration().epoch()
         && cut.hasSameTerm(executed)
         && cut.height() <= executed.height() + MAX_CUTS_AHEAD
@@ -142,8 +142,8 @@ public final class AcceptanceCollector implements ChainListener {
   }
 
   private void commitAcceptedCut() {
-    CutId executed = executor.getExecutedCut();
-    if (executed.networkEpoch() != ledger.getTopology().networkEpoch()) {
+    CutId executed = views.getExecutedCut();
+    if (executed.networkEpoch() != views.getLedger().getTopology().networkEpoch()) {
       return;
     }
     long majorityHeight =
@@ -164,10 +164,9 @@ public final class AcceptanceCollector implements ChainListener {
     if (header == null) {
       return false;
     }
-    for (int clusterId : ledger.getTopology().clusterIds()) {
+    for (int clusterId : views.getLedger().getTopology().clusterIds()) {
       long height = header.getCoveredHeight(clusterId);
-      Long commandHeight =
-          getCommandHeights(clusterId).higher(executor.getExecutedHeight(clusterId));
+      Long commandHeight = getCommandHeights(clusterId).higher(views.getExecutedHeight(clusterId));
       if (chains.getHeight(clusterId) < height
           || (commandHeight != null && commandHeight <= height)) {
         return false;
@@ -179,7 +178,7 @@ public final class AcceptanceCollector implements ChainListener {
   /** Returns the highest cut of the term of {@code term} that a majority has accepted, or 0. */
   private long findMajorityHeight(CutId term) {
     return MergeRules.findMajorityValue(
-        ledger.getTopology(), clusterId -> getAcceptedHeight(clusterId, term));
+        views.getLedger().getTopology(), clusterId -> getAcceptedHeight(clusterId, term));
   }
 
   private long getAcceptedHeight(int clusterId, CutId term) {

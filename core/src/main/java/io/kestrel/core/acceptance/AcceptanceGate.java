@@ -3,10 +3,9 @@ package io.kestrel.core.acceptance;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ChainStore;
-import io.kestrel.core.merge.ExecutionListener;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.merge.ImportRules;
 import io.kestrel.core.merge.MergeRules;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.batch.CutId;
@@ -31,14 +30,14 @@ import org.jspecify.annotations.Nullable;
  *       every cut that its log holds.
  * </ol>
  */
-public final class AcceptanceGate implements ChainListener, ExecutionListener {
+public final class AcceptanceGate implements ChainListener {
   /** A voter that has installed a snapshot learns the newest barrier within this many heights. */
   private static final int BARRIER_INTERVAL = 256;
 
   private static final long UNKNOWN_HEIGHT = -1;
 
   private final ChainStore chains;
-  private final Ledger ledger;
+  private final ViewHolder views;
   private final ImportRules importRules;
 
   private @Nullable RestartNonce ownNonce;
@@ -49,9 +48,9 @@ public final class AcceptanceGate implements ChainListener, ExecutionListener {
   /** The next barrier must import this cluster's chain up to this height. */
   private @Nullable CutId votedCut;
 
-  public AcceptanceGate(ChainStore chains, Ledger ledger) {
+  public AcceptanceGate(ChainStore chains, ViewHolder views) {
     this.chains = chains;
-    this.ledger = ledger;
+    this.views = views;
     this.importRules = new ImportRules(chains);
   }
 
@@ -123,10 +122,10 @@ public final class AcceptanceGate implements ChainListener, ExecutionListener {
   @Nullable CutId findNewestHeldCut() {
     Chain own = chains.findOwnChain();
     MergeFields merge = own == null ? null : own.getTip().header().merge();
-    if (merge == null || merge.networkEpoch() > ledger.getTopology().networkEpoch()) {
+    if (merge == null || merge.networkEpoch() > views.getLedger().getTopology().networkEpoch()) {
       return null;
     }
-    Topology topology = ledger.getTopology(merge.networkEpoch());
+    Topology topology = views.getLedger().getTopology(merge.networkEpoch());
     int coordinatorId = MergeRules.getCoordinatorId(topology, merge.term());
     Chain coordinator = chains.findChain(coordinatorId);
     if (coordinator == null || coordinatorId == chains.getOwnClusterId()) {
@@ -148,7 +147,6 @@ public final class AcceptanceGate implements ChainListener, ExecutionListener {
   }
 
   /** A snapshot that moves the own chain may skip barriers. */
-  @Override
   public void onRestored() {
     barrierHeight = UNKNOWN_HEIGHT;
   }

@@ -8,7 +8,7 @@ import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.LeaderLocator;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.ReplicaLog;
-import io.kestrel.core.merge.CutExecutor;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.stage.Peer;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CertifiedBatch;
@@ -59,7 +59,7 @@ public final class AcceptanceVoter implements ChainListener {
   private final AcceptanceGate gate;
   private final AcceptanceCollector collector;
   private final ChainStore chains;
-  private final CutExecutor executor;
+  private final ViewHolder views;
   private final ReplicaLog log;
   private final PeerDirectory directory;
   private final Roles roles;
@@ -88,7 +88,7 @@ public final class AcceptanceVoter implements ChainListener {
       AcceptanceGate gate,
       AcceptanceCollector collector,
       ChainStore chains,
-      CutExecutor executor,
+      ViewHolder views,
       ReplicaLog log,
       PeerDirectory directory,
       Roles roles,
@@ -98,7 +98,7 @@ public final class AcceptanceVoter implements ChainListener {
     this.gate = gate;
     this.collector = collector;
     this.chains = chains;
-    this.executor = executor;
+    this.views = views;
     this.log = log;
     this.directory = directory;
     this.roles = roles;
@@ -143,7 +143,7 @@ public final class AcceptanceVoter implements ChainListener {
     Acceptance acceptance = gate.tryAccept(cut);
     if (acceptance != null) {
       List<PublicKey> receivers = new ArrayList<>(selectRelays(cut.clusterId()));
-      if (cut.height() < executor.getExecutedCut().height() + AcceptanceCollector.MAX_CUTS_AHEAD) {
+      if (cut.height() < views.getExecutedCut().height() + AcceptanceCollector.MAX_CUTS_AHEAD) {
         receivers.addAll(
             voters.size() <= MAX_BROADCAST_VOTER_COUNT
                 ? voters
@@ -155,14 +155,14 @@ public final class AcceptanceVoter implements ChainListener {
   }
 
   private boolean coversUnexecutedRecords(BatchHeader cut) {
-    return cut.merge().acceptedCut().isAfter(executor.getExecutedCut())
+    return cut.merge().acceptedCut().isAfter(views.getExecutedCut())
         && chains.getChains().stream()
             .anyMatch(
                 chain -> {
                   long height = cut.getCoveredHeight(chain.getClusterId());
                   return chain.holdsHeight(height)
                       && chain.hasLedgerRecordsBetween(
-                          executor.getExecutedHeight(chain.getClusterId()), height);
+                          views.getExecutedHeight(chain.getClusterId()), height);
                 });
   }
 

@@ -1,9 +1,9 @@
 package io.kestrel.core.admission;
 
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.stage.Refusal;
 import io.kestrel.core.stage.RefusalCode;
 import io.kestrel.ledger.Bank;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -45,12 +45,12 @@ public final class AdmissionPolicy {
   private long voidGraceEndNanos = Long.MIN_VALUE;
 
   private final int clusterId;
-  private final Ledger ledger;
+  private final ViewHolder views;
 
-  public AdmissionPolicy(int clusterId, Ledger ledger, Scheduler scheduler) {
+  public AdmissionPolicy(int clusterId, ViewHolder views, Scheduler scheduler) {
     this.scheduler = scheduler;
     this.clusterId = clusterId;
-    this.ledger = ledger;
+    this.views = views;
   }
 
   /**
@@ -60,7 +60,7 @@ public final class AdmissionPolicy {
    * then fails its transfers.
    */
   public @Nullable PublicKey findSigningKey(RequestHeader request) {
-    Bank bank = ledger.findBank(request.bankId());
+    Bank bank = views.getLedger().findBank(request.bankId());
     if (bank == null
         || bank.homeClusterId() != clusterId
         || request.clusterId() != clusterId
@@ -77,7 +77,7 @@ public final class AdmissionPolicy {
    */
   public boolean acceptsFormat(Request request) {
     RequestHeader header = request.getHeader();
-    return ledger.acceptsFormat(request)
+    return views.getLedger().acceptsFormat(request)
         && !voidHeightsByBank.containsKey(header.bankId())
         && !(header.isLegacy() && migrationHeightsByBank.containsKey(header.bankId()));
   }
@@ -87,7 +87,7 @@ public final class AdmissionPolicy {
       if (marked.request().isMigration()) {
         migrationHeightsByBank.put(marked.request().getHeader().bankId(), height);
       }
-      if (ledger.isVoid(marked.request())) {
+      if (views.getLedger().isVoid(marked.request())) {
         voidHeightsByBank.put(marked.request().getHeader().bankId(), height);
       }
     }
@@ -95,26 +95,26 @@ public final class AdmissionPolicy {
 
   /** Returns whether a bank has moved since the last call. */
   public boolean detectMove() {
-    if (moveCount == ledger.getMoveCount()) {
+    if (moveCount == views.getLedger().getMoveCount()) {
       return false;
     }
-    moveCount = ledger.getMoveCount();
+    moveCount = views.getLedger().getMoveCount();
     voidGraceEndNanos = scheduler.getMonotonicNanos() + GRACE_NANOS;
     return true;
   }
 
   /** Returns whether execution will drop a request that a correct leader may still propose. */
   public boolean isRecentlyVoid(Request request) {
-    return ledger.isVoid(request) && scheduler.getMonotonicNanos() <= voidGraceEndNanos;
+    return views.getLedger().isVoid(request) && scheduler.getMonotonicNanos() <= voidGraceEndNanos;
   }
 
   public Payload removeVoidRequests(Payload payload) {
-    return ledger.removeVoidRequests(payload);
+    return views.getLedger().removeVoidRequests(payload);
   }
 
   /** The moves in a snapshot are not recent, so they start no period of unchecked requests. */
   public void recordRestore() {
-    moveCount = ledger.getMoveCount();
+    moveCount = views.getLedger().getMoveCount();
     removeExecuted(Long.MAX_VALUE);
   }
 
@@ -126,7 +126,7 @@ public final class AdmissionPolicy {
   /** Returns why the version of a client's request is refused, or null. */
   public @Nullable Refusal findFormatRefusal(Request request) {
     int bankId = request.getHeader().bankId();
-    if (ledger.acceptsFormat(request)) {
+    if (views.getLedger().acceptsFormat(request)) {
       return acceptsFormat(request)
           ? null
           : Refusal.create(
@@ -147,7 +147,7 @@ public final class AdmissionPolicy {
 
   /** Notes the suspensions that have begun or ended. Called after commands have executed. */
   public void updateSuspensions() {
-    for (Bank bank : ledger.listBanks()) {
+    for (Bank bank : views.getLedger().listBanks()) {
       if (bank.suspended()) {
         suspensionNanosByBank.putIfAbsent(bank.bankId(), scheduler.getMonotonicNanos());
       } else {
@@ -168,7 +168,7 @@ public final class AdmissionPolicy {
   /** Returns why a client's request is refused at {@code chainTimeMillis}, or null. */
   public @Nullable Refusal findRefusal(RequestHeader request, long chainTimeMillis) {
     int bankId = request.bankId();
-    Bank bank = ledger.findBank(bankId);
+    Bank bank = views.getLedger().findBank(bankId);
     if (bank == null) {
       return Refusal.create(RefusalCode.UNKNOWN_BANK, "bankId=%d is not admitted", bankId);
     }

@@ -3,15 +3,14 @@ package io.kestrel.core.admission;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.MergeRules;
 import io.kestrel.core.runtime.ReplicaSettings;
-import io.kestrel.core.stage.IndexCoverage;
 import io.kestrel.core.stage.Refusal;
 import io.kestrel.core.stage.RefusalCode;
 import io.kestrel.core.verification.ClusterCoverage;
 import io.kestrel.ledger.Bank;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -37,21 +36,19 @@ public final class WriteAvailability {
   private final long quorumTimeoutNanos;
 
   private final long unorderedTimeoutNanos;
-  private final Ledger ledger;
+  private final ViewHolder views;
   private final ChainStore chains;
   private final CutExecutor executor;
   private final PeerDirectory directory;
-  private final IndexCoverage coverage;
   private final ClusterCoverage clusterCoverage;
   private final LongSupplier quorumDelayNanos;
   private final Scheduler scheduler;
 
   public WriteAvailability(
-      Ledger ledger,
+      ViewHolder views,
       ChainStore chains,
       CutExecutor executor,
       PeerDirectory directory,
-      IndexCoverage coverage,
       ClusterCoverage clusterCoverage,
       LongSupplier quorumDelayNanos,
       ReplicaSettings settings,
@@ -59,11 +56,10 @@ public final class WriteAvailability {
     this.quorumTimeoutNanos = settings.leaderTimeoutNanos() + LEADER_CHANGE_NANOS;
     this.unorderedTimeoutNanos = settings.orderingTimeoutNanos() + COORDINATOR_CHANGE_NANOS;
     this.quorumDelayNanos = quorumDelayNanos;
-    this.ledger = ledger;
+    this.views = views;
     this.chains = chains;
     this.executor = executor;
     this.directory = directory;
-    this.coverage = coverage;
     this.clusterCoverage = clusterCoverage;
     this.scheduler = scheduler;
   }
@@ -78,7 +74,7 @@ public final class WriteAvailability {
           "this replica is not a voter of clusterId=%d",
           chains.getOwnClusterId());
     }
-    if (!coverage.isOwnClusterComplete()) {
+    if (!views.getCoverage().isOwnClusterComplete()) {
       return Refusal.create(
           RefusalCode.NOT_READY,
           "this replica is still indexing the transfer IDs of clusterId=%d; use another replica",
@@ -107,15 +103,15 @@ public final class WriteAvailability {
           "clusterId=%d is at height=%d, but a majority of clusters has ordered only height=%d",
           chain.getClusterId(),
           chain.getHeight(),
-          executor.getExecutedHeight(chain.getClusterId()));
+          views.getExecutedHeight(chain.getClusterId()));
     }
     return null;
   }
 
   /** A moved bank's request that too few voters can check would stall the batches of all banks. */
   public boolean canCheckBank(int bankId) {
-    Bank bank = ledger.findBank(bankId);
-    return coverage.isComplete(bankId)
+    Bank bank = views.getLedger().findBank(bankId);
+    return views.getCoverage().isComplete(bank)
         && (bank == null
             || bank.movedPosition() == Entry.NO_POSITION
             || clusterCoverage.hasEnoughCompletePeers(bank.movedPosition()));
@@ -136,7 +132,7 @@ public final class WriteAvailability {
    * extra delay explains imports that are late, but not imports that have stopped.
    */
   private boolean isCutOff(Chain own, boolean allowsLateImports) {
-    Topology topology = ledger.getTopology();
+    Topology topology = views.getLedger().getTopology();
     int importerCount = 1;
     for (int clusterId : topology.clusterIds()) {
       Chain other = chains.findChain(clusterId);

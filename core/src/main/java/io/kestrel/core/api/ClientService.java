@@ -87,7 +87,7 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
       EvidenceRecorder evidence,
       EpochChangeRules epochChanges,
       TransferIdIndex idIndex,
-      IndexCoverage coverage,
+      Supplier<IndexCoverage> coverage,
       Supplier<@Nullable List<String>> awaitedMembers,
       Predicate<String> clusterStoresHistory,
       Function<List<Integer>, BooleanSupplier> retirementPollFactory,

@@ -4,7 +4,6 @@ import io.kestrel.core.runtime.EventLoopLag;
 import io.kestrel.core.stage.Peer;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.ClusterStatus;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.batch.Payload;
@@ -45,7 +44,7 @@ public final class PeerDirectory implements ChainListener {
 
   private final PublicKey identityKey;
   private final ChainStore chains;
-  private final Ledger ledger;
+  private final ViewHolder views;
   private final Scheduler scheduler;
   private final NavigableMap<Integer, Configuration> discovered = new TreeMap<>();
   private final Map<PublicKey, Contact> contacts = new LinkedHashMap<>();
@@ -76,10 +75,10 @@ public final class PeerDirectory implements ChainListener {
   }
 
   public PeerDirectory(
-      PublicKey identityKey, ChainStore chains, Ledger ledger, Scheduler scheduler) {
+      PublicKey identityKey, ChainStore chains, ViewHolder views, Scheduler scheduler) {
     this.identityKey = identityKey;
     this.chains = chains;
-    this.ledger = ledger;
+    this.views = views;
     this.scheduler = scheduler;
   }
 
@@ -95,7 +94,7 @@ public final class PeerDirectory implements ChainListener {
   /** A snapshot install leaves the chains of clusters that may have lost their access long ago. */
   public void excludeRetiredClusters() {
     excludedClusterIds =
-        ledger.getClusters().stream()
+        views.getLedger().getClusters().stream()
             .filter(cluster -> cluster.getStatus() == ClusterStatus.RETIRED)
             .map(ClusterState::getClusterId)
             .filter(clusterId -> clusterId != chains.getOwnClusterId())
@@ -129,7 +128,7 @@ public final class PeerDirectory implements ChainListener {
    * not become peers, so they are served only what is public.
    */
   public List<PublicKey> listRetiredSources() {
-    for (ClusterState cluster : ledger.getClusters()) {
+    for (ClusterState cluster : views.getLedger().getClusters()) {
       if (cluster.getStatus() == ClusterStatus.RETIRED) {
         for (Voter voter : cluster.getConfiguration().voters()) {
           retiredSourceAddresses.put(voter.getIdentityKey(), voter.member().peerAddress());
@@ -205,7 +204,7 @@ public final class PeerDirectory implements ChainListener {
 
   /** Returns whether this replica's cluster coordinates whenever it is healthy. */
   public boolean isPreferredCoordinator() {
-    return ledger.getTopology().clusterIds().getFirst() == chains.getOwnClusterId();
+    return views.getLedger().getTopology().clusterIds().getFirst() == chains.getOwnClusterId();
   }
 
   /** Returns whether {@code replica} had just started, or lagged behind, at the last status. */
@@ -259,26 +258,26 @@ public final class PeerDirectory implements ChainListener {
 
   private void refresh() {
     if (!stale
-        && membershipVersion == ledger.getMembershipVersion()
+        && membershipVersion == views.getLedger().getMembershipVersion()
         && chainCount == chains.getChains().size()) {
       return;
     }
     stale = false;
     chainCount = chains.getChains().size();
-    membershipVersion = ledger.getMembershipVersion();
+    membershipVersion = views.getLedger().getMembershipVersion();
     Map<PublicKey, Peer> peers = new LinkedHashMap<>();
     votersByClusterId.clear();
-    for (int clusterId : ledger.listClusterIds()) {
-      addVoters(peers, clusterId, ledger.listMembers(clusterId));
+    for (int clusterId : views.getLedger().listClusterIds()) {
+      addVoters(peers, clusterId, views.getLedger().listMembers(clusterId));
     }
     for (Chain chain : chains.getChains()) {
       if (!excludedClusterIds.contains(chain.getClusterId())) {
         addVoters(peers, chain.getConfiguration());
       }
     }
-    for (int clusterId : ledger.listClusterIds()) {
+    for (int clusterId : views.getLedger().listClusterIds()) {
       // A key that has joined another cluster may still be in a retired cluster's chain.
-      for (Member member : ledger.listMembers(clusterId)) {
+      for (Member member : views.getLedger().listMembers(clusterId)) {
         peers.computeIfPresent(
             member.identityKey(),
             (_, peer) -> isRetired(peer.clusterId()) ? new Peer(clusterId, member) : peer);
@@ -289,7 +288,7 @@ public final class PeerDirectory implements ChainListener {
       addVoters(peers, configuration);
     }
     relaysByClusterId.clear();
-    for (int clusterId : ledger.listClusterIds()) {
+    for (int clusterId : views.getLedger().listClusterIds()) {
       relaysByClusterId.put(clusterId, selectRelays(clusterId));
     }
     contacts.keySet().retainAll(peers.keySet());
@@ -306,9 +305,11 @@ public final class PeerDirectory implements ChainListener {
   }
 
   private void computeFactors() {
-    List<Integer> clusterIds = ledger.getTopology().clusterIds();
+    List<Integer> clusterIds = views.getLedger().getTopology().clusterIds();
     int signatureCount =
-        clusterIds.stream().mapToInt(id -> ledger.getConfiguration(id).getQuorumSize()).sum();
+        clusterIds.stream()
+            .mapToInt(id -> views.getLedger().getConfiguration(id).getQuorumSize())
+            .sum();
     double signatureFactor = Math.max(1, signatureCount / BASE_SIGNATURE_COUNT);
     // A further cluster adds a batch to each round, and an import to every header.
     double clusterFactor = 1 + (clusterIds.size() - BASE_CLUSTER_COUNT) * FACTOR_PER_CLUSTER;
@@ -320,7 +321,7 @@ public final class PeerDirectory implements ChainListener {
     List<PublicKey> relays = new ArrayList<>(voters);
     relays.removeIf(
         voter -> {
-          MemberState member = ledger.findMember(clusterId, voter);
+          MemberState member = views.getLedger().findMember(clusterId, voter);
           return member != null && (!member.isComplete() || isLeaving(clusterId, member));
         });
     // A stalled chain is requested from a relay other than the leader, and f may withhold it.
@@ -331,15 +332,15 @@ public final class PeerDirectory implements ChainListener {
 
   /** Returns whether operators have asked for this replica to be removed or replaced. */
   public boolean isOwnRemovalPending() {
-    MemberState member = ledger.findMember(chains.getOwnClusterId(), identityKey);
+    MemberState member = views.getLedger().findMember(chains.getOwnClusterId(), identityKey);
     return member != null
         && getVoters(chains.getOwnClusterId()).contains(identityKey)
         && isLeaving(chains.getOwnClusterId(), member);
   }
 
   private boolean isLeaving(int clusterId, MemberState voter) {
-    Configuration decided = ledger.findDecidedConfiguration(clusterId);
-    ClusterState cluster = Objects.requireNonNull(ledger.findCluster(clusterId));
+    Configuration decided = views.getLedger().findDecidedConfiguration(clusterId);
+    ClusterState cluster = Objects.requireNonNull(views.getLedger().findCluster(clusterId));
     return (decided != null && decided.findVoter(voter.getIdentityKey()) == null)
         || cluster.getPendingChanges().stream()
             .anyMatch(change -> voter.getName().equals(change.removedName()));
@@ -354,7 +355,7 @@ public final class PeerDirectory implements ChainListener {
   }
 
   private boolean isRetired(int clusterId) {
-    ClusterState cluster = ledger.findCluster(clusterId);
+    ClusterState cluster = views.getLedger().findCluster(clusterId);
     return cluster != null && cluster.getStatus() == ClusterStatus.RETIRED;
   }
 

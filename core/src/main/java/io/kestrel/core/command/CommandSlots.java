@@ -1,6 +1,6 @@
 package io.kestrel.core.command;
 
-import io.kestrel.ledger.Ledger;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.command.Command;
@@ -10,7 +10,6 @@ import io.kestrel.protocol.crypto.Hash;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,15 +23,15 @@ public final class CommandSlots {
   /** One sequence number of a scope, or the hash of a command that may take any of several. */
   public record Slot(Scope scope, long sequence, @Nullable Hash commandHash) {}
 
-  private final Ledger ledger;
-  private final LongSupplier executedHeight;
+  private final ViewHolder views;
+  private final int clusterId;
 
   /** The slots of valid commands in the own chain, until their batches execute. */
   private final Map<Slot, Long> certifiedHeights = new HashMap<>();
 
-  public CommandSlots(Ledger ledger, LongSupplier executedHeight) {
-    this.ledger = ledger;
-    this.executedHeight = executedHeight;
+  public CommandSlots(int clusterId, ViewHolder views) {
+    this.views = views;
+    this.clusterId = clusterId;
   }
 
   /**
@@ -46,7 +45,7 @@ public final class CommandSlots {
             || (slot.scope() instanceof Scope.ReplicaScope
                 && encoded.bytes().length > MAX_REPLICA_COMMAND_BYTES)
             || certifiedHeights.containsKey(slot)
-            || ledger.findCommandError(encoded, timestampMillis) != null
+            || views.getLedger().findCommandError(encoded, timestampMillis) != null
         ? null
         : slot;
   }
@@ -58,7 +57,7 @@ public final class CommandSlots {
   }
 
   private void removeExecuted() {
-    certifiedHeights.values().removeIf(height -> height <= executedHeight.getAsLong());
+    certifiedHeights.values().removeIf(height -> height <= views.getExecutedHeight(clusterId));
   }
 
   void addCertified(List<EncodedCommand> commands, long height, long timestampMillis) {

@@ -6,13 +6,13 @@ import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.LeaderLocator;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.VerificationBudgets;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ExpiringSet;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.ClusterStatus;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.ledger.Withdrawals;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.batch.Complaint;
@@ -48,7 +48,7 @@ public final class ControlRecordPool implements ChainListener {
 
   private final SigningContext signing;
   private final ChainStore chains;
-  private final Ledger ledger;
+  private final ViewHolder views;
   private final CommandSlots slots;
   private final LivenessCheck liveness;
   private final StateCapacity stateCapacity;
@@ -74,7 +74,7 @@ public final class ControlRecordPool implements ChainListener {
   public ControlRecordPool(
       SigningContext signing,
       ChainStore chains,
-      Ledger ledger,
+      ViewHolder views,
       CommandSlots slots,
       PeerDirectory directory,
       LeaderLocator leaderLocator,
@@ -82,11 +82,12 @@ public final class ControlRecordPool implements ChainListener {
       Environment environment) {
     this.signing = signing;
     this.chains = chains;
-    this.ledger = ledger;
+    this.views = views;
     this.slots = slots;
-    this.liveness = new LivenessCheck(ledger, chains, directory, environment.scheduler());
+    this.liveness = new LivenessCheck(views, chains, directory, environment.scheduler());
     this.stateCapacity =
-        new StateCapacity(ledger, environment.scheduler(), environment.workers().getMaxHeapBytes());
+        new StateCapacity(
+            views::getLedger, environment.scheduler(), environment.workers().getMaxHeapBytes());
     this.directory = directory;
     this.leaderLocator = leaderLocator;
     this.budgets = budgets;
@@ -150,7 +151,7 @@ public final class ControlRecordPool implements ChainListener {
     } else if (chains.findOwnChain() != null) {
       publish(message);
     } else {
-      List<Integer> clusterIds = ledger.getTopology().clusterIds();
+      List<Integer> clusterIds = views.getLedger().getTopology().clusterIds();
       sendToVoters(clusterIds.get(Math.floorMod(nextClusterIndex++, clusterIds.size())), message);
     }
   }
@@ -236,7 +237,7 @@ public final class ControlRecordPool implements ChainListener {
 
   /** Returns when the oldest record that a batch should hold arrived, or {@link Long#MAX_VALUE}. */
   public long getOldestArrivalNanos(Chain chain) {
-    int networkEpoch = ledger.getTopology().networkEpoch();
+    int networkEpoch = views.getLedger().getTopology().networkEpoch();
     long arrivalNanos = Math.min(commands.getOldestArrivalNanos(), nonces.getOldestArrivalNanos());
     return complaints.selectEffective(chain.getTip(), networkEpoch).isEmpty()
         ? arrivalNanos
@@ -248,14 +249,18 @@ public final class ControlRecordPool implements ChainListener {
    * LivenessCheck} requires for the activation. Called periodically.
    */
   public void sendPendingHeartbeats() {
-    ClusterState cluster = ledger.findCluster(chains.getOwnClusterId());
+    ClusterState cluster = views.getLedger().findCluster(chains.getOwnClusterId());
     long nowNanos = scheduler.getMonotonicNanos();
     if (cluster != null
         && cluster.getStatus() == ClusterStatus.PENDING
         && nowNanos >= nextHeartbeatNanos) {
       nextHeartbeatNanos = nowNanos + PENDING_HEARTBEAT_NANOS;
       ControlMessage empty = new ControlMessage(List.of(), List.of(), List.of());
-      ledger.getTopology().clusterIds().forEach(clusterId -> sendToVoters(clusterId, empty));
+      views
+          .getLedger()
+          .getTopology()
+          .clusterIds()
+          .forEach(clusterId -> sendToVoters(clusterId, empty));
     }
   }
 
@@ -272,8 +277,9 @@ public final class ControlRecordPool implements ChainListener {
       return;
     }
     commands.removeIf(
-        command -> ledger.findCommandError(command, chains.getChainTimeMillis()) != null);
-    ControlMessage overdue = selectRecords(chain, ledger.getTopology().networkEpoch());
+        command ->
+            views.getLedger().findCommandError(command, chains.getChainTimeMillis()) != null);
+    ControlMessage overdue = selectRecords(chain, views.getLedger().getTopology().networkEpoch());
     if (directory.isResponsive(leader)) {
       network.send(leader, Topic.CONTROL_RECORDS, overdue.toBytes());
     }
@@ -299,7 +305,7 @@ public final class ControlRecordPool implements ChainListener {
   private boolean isForeignWithdrawal(EncodedCommand command) {
     int clusterId = Withdrawals.findClusterId(command);
     return clusterId != chains.getOwnClusterId()
-        && ledger.getTopology().clusterIds().contains(clusterId);
+        && views.getLedger().getTopology().clusterIds().contains(clusterId);
   }
 
   private void publishNonce(RestartNonce nonce) {

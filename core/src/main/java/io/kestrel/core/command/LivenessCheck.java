@@ -3,10 +3,10 @@ package io.kestrel.core.command;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.merge.MergeRules;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.ClusterStatus;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.command.ActivateRules;
@@ -37,13 +37,13 @@ public final class LivenessCheck {
   /** A live cluster certifies several batches per second, even when idle. */
   private static final long CHAIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private final Ledger ledger;
+  private final ViewHolder views;
   private final ChainStore chains;
   private final PeerDirectory directory;
   private final Scheduler scheduler;
 
-  LivenessCheck(Ledger ledger, ChainStore chains, PeerDirectory directory, Scheduler scheduler) {
-    this.ledger = ledger;
+  LivenessCheck(ViewHolder views, ChainStore chains, PeerDirectory directory, Scheduler scheduler) {
+    this.views = views;
     this.chains = chains;
     this.directory = directory;
     this.scheduler = scheduler;
@@ -169,7 +169,7 @@ public final class LivenessCheck {
     if (!(scope instanceof Scope.ReplicaScope author)) {
       return null;
     }
-    ClusterState cluster = ledger.findCluster(author.clusterId());
+    ClusterState cluster = views.getLedger().findCluster(author.clusterId());
     if (cluster == null || cluster.getStatus() != ClusterStatus.PENDING) {
       return null;
     }
@@ -196,17 +196,17 @@ public final class LivenessCheck {
     }
     // An earlier command that has yet to execute may retire another cluster.
     long nextSequence =
-        Objects.requireNonNull(ledger.findOperatorState(Scope.NETWORK)).nextSequence();
+        Objects.requireNonNull(views.getLedger().findOperatorState(Scope.NETWORK)).nextSequence();
     if (command.sequence() > nextSequence) {
       return "the retirement has sequence=%d, expected %d"
           .formatted(command.sequence(), nextSequence);
     }
-    List<Integer> remaining = new ArrayList<>(ledger.getTopology().clusterIds());
+    List<Integer> remaining = new ArrayList<>(views.getLedger().getTopology().clusterIds());
     remaining.removeAll(retiredIds);
     long liveCount = remaining.stream().filter(isLive).count();
     int majority =
         MergeRules.getMajoritySize(
-            new Topology(ledger.getTopology().networkEpoch() + 1, remaining));
+            new Topology(views.getLedger().getTopology().networkEpoch() + 1, remaining));
     return liveCount >= majority
         ? null
         : "retiring clusterIds=%s would leave liveClusterCount=%d, expected at least majority=%d; restore the other regions first"
@@ -216,10 +216,12 @@ public final class LivenessCheck {
   private @Nullable String findActivationRefusal(Command command) {
     for (ActivateRules activation : listOperations(command, ActivateRules.class)) {
       List<Integer> reportingIds = activation.listClusterIds();
-      for (int clusterId : ledger.getTopology().clusterIds()) {
+      for (int clusterId : views.getLedger().getTopology().clusterIds()) {
         if (!reportingIds.contains(clusterId) && isLive(clusterId)) {
           return "region %s is live, expected a quorum of its voters to report rulesVersion=%d; upgrade them first, and see 'kestrel status'"
-              .formatted(ledger.getClusters().get(clusterId).getName(), activation.rulesVersion());
+              .formatted(
+                  views.getLedger().getClusters().get(clusterId).getName(),
+                  activation.rulesVersion());
         }
       }
     }

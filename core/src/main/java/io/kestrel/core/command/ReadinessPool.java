@@ -2,11 +2,11 @@ package io.kestrel.core.command;
 
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.VerificationBudgets;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.ledger.ClusterState;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.ledger.MemberRole;
 import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.VerificationException;
@@ -35,7 +35,7 @@ public final class ReadinessPool {
 
   private final SigningContext signing;
   private final int clusterId;
-  private final Ledger ledger;
+  private final ViewHolder views;
   private final PeerDirectory directory;
   private final VerificationBudgets budgets;
   private final Network network;
@@ -60,13 +60,13 @@ public final class ReadinessPool {
   public ReadinessPool(
       SigningContext signing,
       int clusterId,
-      Ledger ledger,
+      ViewHolder views,
       PeerDirectory directory,
       VerificationBudgets budgets,
       Environment environment) {
     this.signing = signing;
     this.clusterId = clusterId;
-    this.ledger = ledger;
+    this.views = views;
     this.directory = directory;
     this.budgets = budgets;
     this.network = environment.network();
@@ -127,8 +127,8 @@ public final class ReadinessPool {
 
   /** Asks for no decision, because the sender may have executed one before this replica. */
   private boolean isExpected(ReadinessProof proof) {
-    ClusterState cluster = ledger.findCluster(clusterId);
-    MemberState member = ledger.findMember(clusterId, proof.member().identityKey());
+    ClusterState cluster = views.getLedger().findCluster(clusterId);
+    MemberState member = views.getLedger().findMember(clusterId, proof.member().identityKey());
     if (cluster == null || member == null) {
       return false;
     }

@@ -1,6 +1,6 @@
 package io.kestrel.core.command;
 
-import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.LedgerView;
 import io.kestrel.ledger.OperatorState;
 import io.kestrel.ledger.StateSize;
 import io.kestrel.protocol.batch.EncodedCommand;
@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,17 +43,15 @@ public final class StateCapacity {
 
   private record Reservation(Scope scope, long growthBytes, long endNanos, long leaderCount) {}
 
-  private final Ledger ledger;
-  private final StateSize size;
+  private final Supplier<LedgerView> ledger;
   private final Scheduler scheduler;
   private final long maxStateBytes;
   private final Map<Hash, Reservation> reservations = new LinkedHashMap<>();
   private long leaderCount;
   private boolean isCommandCensored;
 
-  public StateCapacity(Ledger ledger, Scheduler scheduler, long maxHeapBytes) {
+  public StateCapacity(Supplier<LedgerView> ledger, Scheduler scheduler, long maxHeapBytes) {
     this.ledger = ledger;
-    this.size = new StateSize(ledger);
     this.scheduler = scheduler;
     this.maxStateBytes = computeMaxStateBytes(maxHeapBytes);
   }
@@ -70,7 +69,7 @@ public final class StateCapacity {
 
   /** Counts the growth of an authentic command until it has executed. */
   void reserveGrowth(Command command) {
-    long growthBytes = size.estimateGrowthBytes(command);
+    long growthBytes = getSize().estimateGrowthBytes(command);
     if (growthBytes > 0) {
       removeEndedReservations();
       reservations.putIfAbsent(
@@ -85,12 +84,12 @@ public final class StateCapacity {
 
   /** Returns why the state after {@code command} would not fit, or null. It need not be valid. */
   public @Nullable String findRefusal(Command command) {
-    long growthBytes = size.estimateGrowthBytes(command);
+    long growthBytes = getSize().estimateGrowthBytes(command);
     if (growthBytes == 0) {
       return null;
     }
     long stateBytes =
-        size.estimateBytes() + sumOtherReservations(command.computeHash()) + growthBytes;
+        getSize().estimateBytes() + sumOtherReservations(command.computeHash()) + growthBytes;
     return stateBytes <= maxStateBytes
         ? null
         : "the ledger state would take stateBytes=%d, expected at most %d with this replica's heap; first give every replica of every region a heap of over %d MiB"
@@ -103,10 +102,10 @@ public final class StateCapacity {
    */
   public long selectBatchLimit(List<EncodedCommand> commands) {
     long growthBytes = sumGrowthBytes(commands);
-    if (!ledger.getRules().limitsStateSize() || growthBytes == 0) {
+    if (!ledger.get().getRules().limitsStateSize() || growthBytes == 0) {
       return Payload.NO_STATE_LIMIT;
     }
-    long stateBytes = size.estimateBytes() + growthBytes;
+    long stateBytes = getSize().estimateBytes() + growthBytes;
     return stateBytes <= DEFAULT_MAX_STATE_BYTES || hasFailedAttempt(commands)
         ? DEFAULT_MAX_STATE_BYTES
         : Math.min(stateBytes + CONCURRENT_GROWTH_BYTES, getBatchLimit());
@@ -118,7 +117,7 @@ public final class StateCapacity {
    * nothing.
    */
   public boolean acceptsBatchLimit(Payload payload) {
-    if (!ledger.getRules().limitsStateSize()) {
+    if (!ledger.get().getRules().limitsStateSize()) {
       return payload.maxStateBytes() == Payload.NO_STATE_LIMIT;
     }
     return payload.maxStateBytes() >= DEFAULT_MAX_STATE_BYTES
@@ -127,7 +126,7 @@ public final class StateCapacity {
 
   /** Notes an own batch whose limit drops commands that this replica would have ordered. */
   void addCertified(Payload payload) {
-    long stateBytes = size.estimateBytes() + sumGrowthBytes(payload.commands());
+    long stateBytes = getSize().estimateBytes() + sumGrowthBytes(payload.commands());
     isCommandCensored |=
         payload.maxStateBytes() < stateBytes
             && stateBytes <= getBatchLimit()
@@ -157,17 +156,22 @@ public final class StateCapacity {
   }
 
   private long sumGrowthBytes(List<EncodedCommand> commands) {
-    return decodeCommands(commands).mapToLong(size::estimateGrowthBytes).sum();
+    return decodeCommands(commands).mapToLong(getSize()::estimateGrowthBytes).sum();
   }
 
   /** Returns whether execution would now drop {@code command} from a batch of this replica. */
   public boolean exceedsBatchLimit(Command command) {
-    return ledger.getRules().limitsStateSize() && size.exceedsLimit(command, getBatchLimit());
+    return ledger.get().getRules().limitsStateSize()
+        && getSize().exceedsLimit(command, getBatchLimit());
   }
 
   /** A leader with a small heap must not drop what every default heap admits. */
   private long getBatchLimit() {
     return Math.max(maxStateBytes, DEFAULT_MAX_STATE_BYTES);
+  }
+
+  private StateSize getSize() {
+    return new StateSize(ledger.get());
   }
 
   private static Stream<Command> decodeCommands(List<EncodedCommand> commands) {
@@ -188,9 +192,9 @@ public final class StateCapacity {
 
   /** Under rules version 1, the state has no hashes, and only one command of a scope can wait. */
   private boolean hasEnded(Hash commandHash, Reservation reservation) {
-    OperatorState operators = ledger.findOperatorState(reservation.scope());
+    OperatorState operators = ledger.get().findOperatorState(reservation.scope());
     return operators == null
-        || !ledger.getRules().hasPendingCommands()
+        || !ledger.get().getRules().hasPendingCommands()
         || scheduler.getMonotonicNanos() > reservation.endNanos()
         || operators.findCommandPosition(commandHash) != Entry.NO_POSITION;
   }

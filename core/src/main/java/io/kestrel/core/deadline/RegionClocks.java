@@ -4,9 +4,9 @@ import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.ClusterClock;
 import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
@@ -121,7 +121,7 @@ public final class RegionClocks {
   }
 
   private final ChainStore chains;
-  private final Ledger ledger;
+  private final ViewHolder views;
   private final PeerDirectory directory;
   private final ClusterClock clusterClock;
   private final PeerClockBounds peerBounds;
@@ -132,14 +132,14 @@ public final class RegionClocks {
 
   public RegionClocks(
       ChainStore chains,
-      Ledger ledger,
+      ViewHolder views,
       PeerDirectory directory,
       ClusterClock clusterClock,
       PeerClockBounds peerBounds,
       Network network,
       Scheduler scheduler) {
     this.chains = chains;
-    this.ledger = ledger;
+    this.views = views;
     this.directory = directory;
     this.clusterClock = clusterClock;
     this.peerBounds = peerBounds;
@@ -151,7 +151,7 @@ public final class RegionClocks {
     scheduler.schedulePeriodically(
         Scheduler.TICK_NANOS,
         () -> {
-          if (isQuerying || ledger.getReservationCount() > 0) {
+          if (isQuerying || views.getLedger().getReservationCount() > 0) {
             sendQueries();
           }
         });
@@ -185,7 +185,7 @@ public final class RegionClocks {
    * @param headerTimeMillis the bound if the timestamps of its headers are true
    */
   long computeMaxTimeMillis(Chain foreign, long headerTimeMillis) {
-    if (!ledger.getRules().hasDeadlineVotes()) {
+    if (!views.getLedger().getRules().hasDeadlineVotes()) {
       return headerTimeMillis;
     }
     if (!isQuerying) {
@@ -233,7 +233,7 @@ public final class RegionClocks {
 
   /** A replica of an earlier release does not know the topic, and cannot run these rules. */
   private void sendQueries() {
-    if (!ledger.getRules().hasDeadlineVotes()) {
+    if (!views.getLedger().getRules().hasDeadlineVotes()) {
       return;
     }
     isQuerying = true;
@@ -289,7 +289,7 @@ public final class RegionClocks {
   }
 
   private List<Chain> listForeignChains() {
-    return ledger.getTopology().clusterIds().stream()
+    return views.getLedger().getTopology().clusterIds().stream()
         .filter(clusterId -> clusterId != chains.getOwnClusterId())
         .map(chains::findChain)
         .filter(Objects::nonNull)

@@ -1,7 +1,6 @@
 package io.kestrel.core.deadline;
 
-import io.kestrel.ledger.Ledger;
-import io.kestrel.ledger.Reservation;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.Group;
 import io.kestrel.protocol.transfer.Request;
@@ -54,21 +53,19 @@ public final class RequestDeadlines {
    *
    * @param minMillis must not decrease between calls
    */
-  public long findEarliestMillis(Ledger ledger, long minMillis) {
+  public long findEarliestMillis(ViewHolder views, long minMillis) {
     while (!unreadPositions.isEmpty()) {
-      if (unreadPositions.element() >= ledger.getSize()) {
+      if (unreadPositions.element() >= views.getLedger().getSize()) {
         return minMillis;
       }
-      Reservation reservation = ledger.findReservation(unreadPositions.remove());
-      if (reservation != null) {
-        deadlines.add(new Deadline(reservation.deadlineMillis(), reservation.position()));
-      }
+      long position = unreadPositions.remove();
+      deadlines.add(new Deadline(views.findDeadlineMillis(position), position));
     }
     while (!deadlines.isEmpty()) {
       Deadline earliest = deadlines.element();
       if (earliest.timeMillis() >= minMillis
           && (earliest.reservationPosition() == NO_POSITION
-              || ledger.findReservation(earliest.reservationPosition()) != null)) {
+              || views.findDeadlineMillis(earliest.reservationPosition()) >= minMillis)) {
         return earliest.timeMillis();
       }
       deadlines.remove();

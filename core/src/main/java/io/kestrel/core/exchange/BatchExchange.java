@@ -7,7 +7,6 @@ import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.ClusterClock;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.ReplicaLog;
-import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.TimingPolicy;
 import io.kestrel.core.runtime.WideAreaPayloads;
@@ -41,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  *       cluster, and that peer becomes a backup source until the regular route recovers.
  * </ol>
  */
-public final class BatchExchange implements BatchFetcher, ChainListener, ExecutionListener {
+public final class BatchExchange implements BatchFetcher, ChainListener {
 
   /** A large network has many routes, and updates them less often. */
   private static final int MAX_TICKS_PER_UPDATE = 4;
@@ -217,8 +216,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
     resolveDeferredBatches();
   }
 
-  @Override
-  public void onCutExecuted(BatchHeader cut, boolean endsNetworkEpoch) {
+  public void onCutExecuted() {
     spreader.flushQueue();
   }
 
@@ -247,7 +245,6 @@ public final class BatchExchange implements BatchFetcher, ChainListener, Executi
     }
   }
 
-  @Override
   public void onRestored() {
     streamFollowers().forEach(follower -> follower.getRepairer().onRestored());
   }

@@ -5,6 +5,7 @@ import io.kestrel.core.admission.WriteAvailability;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.command.ControlRecordPool;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.MergeRules;
@@ -12,7 +13,6 @@ import io.kestrel.core.proposal.BatchPacer;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.store.EpochKeys;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.batch.Complaint;
@@ -67,7 +67,7 @@ public final class CoordinatorMonitor implements ChainListener {
   private final PublicKey identityKey;
   private final ChainStore chains;
   private final CutExecutor executor;
-  private final Ledger ledger;
+  private final ViewHolder views;
   private final WriteAvailability availability;
   private final ControlRecordPool controlRecords;
   private final EpochKeys epochKeys;
@@ -108,7 +108,7 @@ public final class CoordinatorMonitor implements ChainListener {
       PublicKey identityKey,
       ChainStore chains,
       CutExecutor executor,
-      Ledger ledger,
+      ViewHolder views,
       WriteAvailability availability,
       ControlRecordPool controlRecords,
       EpochKeys epochKeys,
@@ -120,7 +120,7 @@ public final class CoordinatorMonitor implements ChainListener {
     this.identityKey = identityKey;
     this.chains = chains;
     this.executor = executor;
-    this.ledger = ledger;
+    this.views = views;
     this.availability = availability;
     this.controlRecords = controlRecords;
     this.epochKeys = epochKeys;
@@ -178,8 +178,8 @@ public final class CoordinatorMonitor implements ChainListener {
       estimator.discardStallTime();
       long previousTerm = parent.merge().term();
       if (previousTerm > 0
-          && MergeRules.getCoordinatorId(ledger.getTopology(), previousTerm)
-              == getPreferredId(ledger.getTopology())) {
+          && MergeRules.getCoordinatorId(views.getLedger().getTopology(), previousTerm)
+              == getPreferredId(views.getLedger().getTopology())) {
         boolean stable = nowNanos - termStartNanos > STABLE_TERM_NANOS;
         recoveryExponent = stable ? 0 : Math.min(recoveryExponent + 1, MAX_RECOVERY_EXPONENT);
       }
@@ -196,9 +196,9 @@ public final class CoordinatorMonitor implements ChainListener {
 
   private void checkCoordinator() {
     Chain chain = chains.findOwnChain();
-    Topology topology = ledger.getTopology();
+    Topology topology = views.getLedger().getTopology();
     long nowNanos = scheduler.getMonotonicNanos();
-    long orderedHeight = executor.getExecutedHeight(chains.getOwnClusterId());
+    long orderedHeight = views.getExecutedHeight(chains.getOwnClusterId());
     if (orderedHeight != lastOrderedHeight) {
       lastOrderedHeight = orderedHeight;
       lastOrderedNanos = nowNanos;
@@ -280,7 +280,7 @@ public final class CoordinatorMonitor implements ChainListener {
   /** Returns the term that this replica wants, which is {@code currentTerm} while all is well. */
   private long selectTerm(Topology topology, long currentTerm, long nowNanos) {
     int clusterCount = topology.clusterIds().size();
-    boolean termStarted = executor.getExecutedCut().term() == currentTerm;
+    boolean termStarted = views.getExecutedCut().term() == currentTerm;
     long timeoutNanos = estimator.getTimeoutNanos();
     long ageNanos = availability.getUnorderedNanos();
     if (executor.isPaused()) {
@@ -333,7 +333,7 @@ public final class CoordinatorMonitor implements ChainListener {
 
   /** Returns whether this cluster and the others that meet {@code condition} are a majority. */
   private boolean hasMajority(IntPredicate condition) {
-    Topology topology = ledger.getTopology();
+    Topology topology = views.getLedger().getTopology();
     return topology.clusterIds().stream()
             .filter(clusterId -> clusterId == chains.getOwnClusterId() || condition.test(clusterId))
             .count()

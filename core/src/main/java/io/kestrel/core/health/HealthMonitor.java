@@ -4,12 +4,12 @@ import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.ReplicaLog;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.merge.MergeRules;
 import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.TimedStep;
 import io.kestrel.core.runtime.Topic;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.genesis.Topology;
@@ -68,7 +68,7 @@ public final class HealthMonitor {
   private final ReplicaLog log;
   private final StoreStalls stores;
   private final ChainStore chains;
-  private final Ledger ledger;
+  private final ViewHolder views;
   private final PeerDirectory directory;
   private final Supplier<@Nullable OrderingStatus> orderingStatus;
   private final LongConsumer pressureListener;
@@ -93,7 +93,7 @@ public final class HealthMonitor {
       ReplicaLog log,
       StoreStalls stores,
       ChainStore chains,
-      Ledger ledger,
+      ViewHolder views,
       PeerDirectory directory,
       Supplier<@Nullable OrderingStatus> orderingStatus,
       LongConsumer pressureListener,
@@ -103,7 +103,7 @@ public final class HealthMonitor {
     this.log = log;
     this.stores = stores;
     this.chains = chains;
-    this.ledger = ledger;
+    this.views = views;
     this.directory = directory;
     this.orderingStatus = orderingStatus;
     this.environment = environment;
@@ -215,7 +215,7 @@ public final class HealthMonitor {
     if (ordering == null) {
       return;
     }
-    Topology topology = ledger.getTopology();
+    Topology topology = views.getLedger().getTopology();
     List<Chain> newestFirst = new ArrayList<>(chains.getChains());
     newestFirst.removeIf(chain -> !topology.clusterIds().contains(chain.getClusterId()));
     newestFirst.sort(
@@ -231,7 +231,7 @@ public final class HealthMonitor {
       long stallNanos = getNowNanos() - Math.max(startNanos, chain.getLastLink().getArrivalNanos());
       if (isNeeded && stallNanos > sample.chainStallNanos) {
         sample.chainStallNanos = stallNanos;
-        sample.stalledChain = ledger.getClusters().get(chain.getClusterId()).getName();
+        sample.stalledChain = views.getLedger().getClusters().get(chain.getClusterId()).getName();
       }
     }
   }
@@ -240,7 +240,8 @@ public final class HealthMonitor {
     long totalPauseNanos = hostProbe.collectorPauseNanos().getAsLong();
     sample.collectorPauseNanos = totalPauseNanos - collectorPauseNanos;
     collectorPauseNanos = totalPauseNanos;
-    sample.progress = new Progress(chains.getHeight(chains.getOwnClusterId()), ledger.getSize());
+    sample.progress =
+        new Progress(chains.getHeight(chains.getOwnClusterId()), views.getLedger().getSize());
     window.closeSample();
     sampleStartNanos = getNowNanos();
     sampleCount++;

@@ -2,11 +2,11 @@ package io.kestrel.core.membership;
 
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.ledger.ClusterState;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.ledger.MemberRole;
 import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -26,7 +26,7 @@ import java.util.Set;
 final class EpochKeyEraser {
   private final int clusterId;
   private final PublicKey identityKey;
-  private final Ledger ledger;
+  private final ViewHolder views;
   private final ChainStore chains;
   private final ReplicaStorage storage;
   private final Environment environment;
@@ -36,13 +36,13 @@ final class EpochKeyEraser {
   EpochKeyEraser(
       int clusterId,
       PublicKey identityKey,
-      Ledger ledger,
+      ViewHolder views,
       ChainStore chains,
       ReplicaStorage storage,
       Environment environment) {
     this.clusterId = clusterId;
     this.identityKey = identityKey;
-    this.ledger = ledger;
+    this.views = views;
     this.chains = chains;
     this.storage = storage;
     this.environment = environment;
@@ -103,20 +103,23 @@ final class EpochKeyEraser {
     // A batch of Kestrel 0.1.0 can begin an epoch whose decision the ledger has just withdrawn.
     Chain chain = chains.findOwnChain();
     if (chain != null
-        && chain.getConfiguration().epoch() > ledger.getConfiguration(clusterId).epoch()) {
+        && chain.getConfiguration().epoch()
+            > views.getLedger().getConfiguration(clusterId).epoch()) {
       endedKeys.remove(chain.getConfiguration().findSigningKey(identityKey));
     }
     return endedKeys;
   }
 
   private List<PublicKey> listLedgerKeys() {
-    MemberState member = ledger.findMember(clusterId, identityKey);
-    return member == null ? List.of() : ledger.getClusters().get(clusterId).listKeys(member);
+    MemberState member = views.getLedger().findMember(clusterId, identityKey);
+    return member == null
+        ? List.of()
+        : views.getLedger().getClusters().get(clusterId).listKeys(member);
   }
 
   private boolean hasLeft() {
-    ClusterState cluster = ledger.findCluster(clusterId);
-    MemberState member = ledger.findMember(clusterId, identityKey);
+    ClusterState cluster = views.getLedger().findCluster(clusterId);
+    MemberState member = views.getLedger().findMember(clusterId, identityKey);
     return (cluster != null && !cluster.isListed())
         || (member != null && member.getRole() == MemberRole.RETIRING);
   }

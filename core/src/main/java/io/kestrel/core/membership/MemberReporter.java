@@ -1,11 +1,12 @@
 package io.kestrel.core.membership;
 
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.stage.HistoryStatus;
 import io.kestrel.core.store.EpochKeyStore;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.ClusterStatus;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.ledger.MemberRole;
 import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.batch.EncodedCommand;
@@ -49,7 +50,7 @@ final class MemberReporter {
   private final SigningContext signing;
   private final PrivateKey identityKey;
   private final Scope.ReplicaScope scope;
-  private final Ledger ledger;
+  private final ViewHolder views;
   private final EpochKeyStore keyStore;
   private final Consumer<EncodedCommand> submitter;
   private final Environment environment;
@@ -67,14 +68,14 @@ final class MemberReporter {
       SigningContext signing,
       PrivateKey identityKey,
       Scope.ReplicaScope scope,
-      Ledger ledger,
+      ViewHolder views,
       EpochKeyStore keyStore,
       Consumer<EncodedCommand> submitter,
       Environment environment) {
     this.signing = signing;
     this.identityKey = identityKey;
     this.scope = scope;
-    this.ledger = ledger;
+    this.views = views;
     this.keyStore = keyStore;
     this.submitter = submitter;
     this.environment = environment;
@@ -98,7 +99,6 @@ final class MemberReporter {
       HistoryStatus history,
       boolean readyToVote,
       boolean needsNewKeys,
-      @Nullable Operation runCertification,
       Runnable onKeysStored) {
     List<Operation> operations = new ArrayList<>();
     boolean historyComplete = history.historyComplete();
@@ -129,12 +129,12 @@ final class MemberReporter {
         && history.missingEntryCount() > 0
         && !member.knowsAllIds()
         && member.getRole() == MemberRole.VOTER
-        && ledger.getRules().hasIdRuns()) {
+        && views.getLedger().getRules().hasIdRuns()) {
       operations.add(new ReplicaOperation.ReportIdsKnown());
     }
     // Another voter may certify the same runs first, which must not fail the other operations.
-    if (operations.isEmpty() && runCertification != null) {
-      operations.add(runCertification);
+    if (operations.isEmpty() && history.certification() != null) {
+      operations.add(history.certification());
     }
     if (!operations.isEmpty()) {
       submitOperations(member, operations);
@@ -146,13 +146,13 @@ final class MemberReporter {
   }
 
   private ClusterState getCluster() {
-    return ledger.getClusters().get(scope.clusterId());
+    return views.getLedger().getClusters().get(scope.clusterId());
   }
 
   /** Any report makes the ledger decide, and registering one more key has no other effect. */
   private boolean mustTriggerDecision(MemberState member) {
     return member.getEpochKeys().size() < GenesisVoter.MAX_EPOCH_KEY_COUNT
-        && getCluster().isDecisionDue(ledger.getRulesVersion());
+        && getCluster().isDecisionDue(views.getLedger().getRulesVersion());
   }
 
   /**
@@ -161,7 +161,7 @@ final class MemberReporter {
    */
   private boolean lacksDecidedKey(MemberState member) {
     return member.getRole() == MemberRole.LEARNER
-        && ledger.getRules().hasAlternativeDecisions()
+        && views.getLedger().getRules().hasAlternativeDecisions()
         && getCluster().getDecisions().stream()
             .flatMap(
                 decision ->
@@ -185,7 +185,7 @@ final class MemberReporter {
     return member.getRole() == MemberRole.LEARNER
         && member.isComplete()
         && history.missingEntryCount() + history.unindexedEntryCount() > 0
-        && ledger.getRules().hasAlternativeDecisions();
+        && views.getLedger().getRules().hasAlternativeDecisions();
   }
 
   private void generateKeys(long sequence, int keyCount, Runnable onStored) {
@@ -235,7 +235,7 @@ final class MemberReporter {
   }
 
   private Command addExpiry(Command command) {
-    return ledger.getRules().hasPendingCommands()
+    return views.getLedger().getRules().hasPendingCommands()
         ? new Command(
             scope, command.sequence(), 1, selectExpiryMillis(command), command.operations())
         : command;

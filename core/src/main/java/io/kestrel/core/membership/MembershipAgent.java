@@ -2,17 +2,16 @@ package io.kestrel.core.membership;
 
 import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.core.chain.ChainStore;
-import io.kestrel.core.merge.ExecutionListener;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.stage.HistoryStatus;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.ClusterStatus;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.ledger.MemberRole;
 import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.EncodedCommand;
-import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.SigningContext;
@@ -20,8 +19,6 @@ import io.kestrel.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,19 +32,15 @@ import org.jspecify.annotations.Nullable;
  *       over.
  * </ol>
  */
-public final class MembershipAgent implements ExecutionListener {
+public final class MembershipAgent {
   private static final long TICK_NANOS = 2 * Scheduler.TICK_NANOS;
 
   /** Reports wait for a cut this recent, because an old state may misjudge what is missing. */
   private static final long MAX_CUT_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final Scope.ReplicaScope scope;
-  private final Ledger ledger;
+  private final ViewHolder views;
   private final ChainStore chains;
-  private final LongSupplier networkTimeMillis;
-  private final BooleanSupplier isHandoverComplete;
-  private final Supplier<HistoryStatus> syncStatus;
-  private final Supplier<@Nullable Operation> runCertification;
   private final BooleanSupplier isReadyToVote;
   private final Runnable writeFirstVoteState;
   private final Scheduler scheduler;
@@ -59,25 +52,18 @@ public final class MembershipAgent implements ExecutionListener {
   private boolean started;
 
   /**
-   * Creates the agent, which the caller adds to the executor's listeners.
+   * Creates the agent, to which the caller reports each cut and restore.
    *
    * @param submitter offers a command for ordering, once
-   * @param isHandoverComplete whether it has left, and its successors have confirmed its history
-   * @param syncStatus how much of the history this replica holds and has indexed
-   * @param runCertification the certification of ID runs that it should submit, if any
    * @param isReadyToVote whether its restart protocol allows it to vote once it is promoted
    * @param writeFirstVoteState lets it vote without a restart nonce, as one that has never voted
    */
   public MembershipAgent(
       SigningContext signing,
       PrivateKey identityKey,
-      Ledger ledger,
+      ViewHolder views,
       ChainStore chains,
-      LongSupplier networkTimeMillis,
       Consumer<EncodedCommand> submitter,
-      BooleanSupplier isHandoverComplete,
-      Supplier<HistoryStatus> syncStatus,
-      Supplier<@Nullable Operation> runCertification,
       BooleanSupplier isReadyToVote,
       Runnable writeFirstVoteState,
       ReadinessProver prover,
@@ -86,22 +72,18 @@ public final class MembershipAgent implements ExecutionListener {
     this.scope =
         new Scope.ReplicaScope(
             chains.getOwnClusterId(), signing.scheme().derivePublicKey(identityKey));
-    this.ledger = ledger;
-    this.isHandoverComplete = isHandoverComplete;
+    this.views = views;
     this.chains = chains;
-    this.networkTimeMillis = networkTimeMillis;
-    this.syncStatus = syncStatus;
-    this.runCertification = runCertification;
     this.isReadyToVote = isReadyToVote;
     this.writeFirstVoteState = writeFirstVoteState;
     this.prover = prover;
     this.scheduler = environment.scheduler();
     this.eraser =
         new EpochKeyEraser(
-            scope.clusterId(), scope.identityKey(), ledger, chains, storage, environment);
+            scope.clusterId(), scope.identityKey(), views, chains, storage, environment);
     this.reporter =
         new MemberReporter(
-            signing, identityKey, scope, ledger, storage.epochKeys(), submitter, environment);
+            signing, identityKey, scope, views, storage.epochKeys(), submitter, environment);
   }
 
   /** Starts after the replay of the log. */
@@ -124,22 +106,21 @@ public final class MembershipAgent implements ExecutionListener {
         canBeSwitchedOff(member));
   }
 
-  @Override
-  public void onCutExecuted(BatchHeader cut, boolean endsNetworkEpoch) {
+  public void onCutExecuted(BatchHeader cut) {
     prover.recordCut(cut);
     long chainTimeMillis =
         chains.findOwnChain() == null ? cut.timestampMillis() : chains.getChainTimeMillis();
-    reporter.recordLedgerTime(Math.max(chainTimeMillis, networkTimeMillis.getAsLong()));
+    reporter.recordLedgerTime(Math.max(chainTimeMillis, views.getNetworkTimeMillis()));
     boolean wasReporting = isReporting();
     if (started) {
       reportingEndNanos = scheduler.getMonotonicNanos() + MAX_CUT_AGE_NANOS;
     }
-    if (membershipVersion != ledger.getMembershipVersion() || wasReporting != isReporting()) {
+    if (membershipVersion != views.getLedger().getMembershipVersion()
+        || wasReporting != isReporting()) {
       onStateChanged();
     }
   }
 
-  @Override
   public void onRestored() {
     // A voter's report of lost keys is then ordered while the voter catches up.
     MemberState member = findOwnState();
@@ -150,7 +131,7 @@ public final class MembershipAgent implements ExecutionListener {
   }
 
   private void onStateChanged() {
-    membershipVersion = ledger.getMembershipVersion();
+    membershipVersion = views.getLedger().getMembershipVersion();
     eraser.recordListedKeys();
     if (started) {
       scheduler.schedule(0, this::reconcileState);
@@ -163,16 +144,16 @@ public final class MembershipAgent implements ExecutionListener {
     if (member == null) {
       return;
     }
-    ClusterState cluster = ledger.getClusters().get(scope.clusterId());
+    ClusterState cluster = views.getLedger().getClusters().get(scope.clusterId());
     boolean isPending = cluster.getStatus() == ClusterStatus.PENDING;
     if (isPending && !isReadyToVote.getAsBoolean() && reporter.hasRegisteredNewKeys(member)) {
       // The cluster was still pending after this process had started, so no earlier one has voted.
       writeFirstVoteState.run();
     }
     boolean mayVote = isReadyToVote.getAsBoolean();
-    HistoryStatus history = syncStatus.get();
+    HistoryStatus history = views.getHistory();
     prover.proveReadiness(
-        ledger.getRules(),
+        views.getLedger().getRules(),
         cluster,
         member,
         mayVote && eraser.areEndedKeysErased(),
@@ -189,7 +170,6 @@ public final class MembershipAgent implements ExecutionListener {
               && (!isPending || prover.areFirstVotersReady(cluster))
               && AgreementEngines.NAMES.contains(cluster.getEngineName()),
           /* needsNewKeys= */ isPending && !mayVote,
-          runCertification.get(),
           this::reconcileState);
     } else if (canBeSwitchedOff(member)) {
       reporter.reportKeysErased(member);
@@ -197,7 +177,7 @@ public final class MembershipAgent implements ExecutionListener {
   }
 
   private boolean canBeSwitchedOff(@Nullable MemberState member) {
-    return isHandoverComplete.getAsBoolean()
+    return views.getHistory().handoverComplete()
         && eraser.areEndedKeysErased()
         && (member == null || hasExecutedEpochBegun());
   }
@@ -209,10 +189,10 @@ public final class MembershipAgent implements ExecutionListener {
   /** Until the successors certify a batch, they may need this replica's copy of the last one. */
   private boolean hasExecutedEpochBegun() {
     return chains.getChain(scope.clusterId()).getTip().header().epoch()
-        >= ledger.getConfiguration(scope.clusterId()).epoch();
+        >= views.getLedger().getConfiguration(scope.clusterId()).epoch();
   }
 
   private @Nullable MemberState findOwnState() {
-    return ledger.findMember(scope.clusterId(), scope.identityKey());
+    return views.getLedger().findMember(scope.clusterId(), scope.identityKey());
   }
 }

@@ -1,10 +1,10 @@
 package io.kestrel.core.pool;
 
 import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.deadline.MajorityClock;
 import io.kestrel.core.deadline.RequestDeadlines;
-import io.kestrel.core.merge.CutExecutor;
-import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.LedgerReader;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -51,8 +51,8 @@ final class DeadlineGate {
   private static final long MIN_STEP_MILLIS = 2_000;
 
   private final ChainStore chains;
-  private final CutExecutor executor;
-  private final Ledger ledger;
+
+  private final ViewHolder views;
   private final MajorityClock clock;
   private final RequestRouter router;
   private final Scheduler scheduler;
@@ -70,13 +70,12 @@ final class DeadlineGate {
 
   DeadlineGate(
       ChainStore chains,
-      CutExecutor executor,
+      ViewHolder views,
       MajorityClock clock,
       RequestRouter router,
       Scheduler scheduler) {
     this.chains = chains;
-    this.executor = executor;
-    this.ledger = executor.getLedger();
+    this.views = views;
     this.clock = clock;
     this.router = router;
     this.scheduler = scheduler;
@@ -84,7 +83,7 @@ final class DeadlineGate {
 
   void onLeaderChanged() {
     leaderChangeNanos = scheduler.getMonotonicNanos();
-    if (ledger.getRules().hasDeadlineVotes()) {
+    if (views.getLedger().getRules().hasDeadlineVotes()) {
       minImportedHeight = chains.getHeight(chains.getOwnClusterId()) + 1;
     }
   }
@@ -172,7 +171,7 @@ final class DeadlineGate {
     return () -> {
       Check check = new Check(Role.VOTER, chains.getChainTimeMillis());
       waiting.removeIf(proposed -> check.isReleased(proposed.deadlines(), proposed.arrivalNanos()));
-      return waiting.isEmpty() || !ledger.getRules().hasDeadlineVotes();
+      return waiting.isEmpty() || !views.getLedger().getRules().hasDeadlineVotes();
     };
   }
 
@@ -191,8 +190,9 @@ final class DeadlineGate {
     boolean isReleased(RequestDeadlines deadlines, long arrivalNanos) {
       // The next batch executes at this time or later, so each earlier deadline fails.
       long passedMillis =
-          Ledger.estimateTimeMillis(chains.getChainTimeMillis(), executor.getNetworkTimeMillis());
-      long deadlineMillis = deadlines.findEarliestMillis(ledger, passedMillis);
+          LedgerReader.estimateTimeMillis(
+              chains.getChainTimeMillis(), views.getNetworkTimeMillis());
+      long deadlineMillis = deadlines.findEarliestMillis(views, passedMillis);
       if (deadlineMillis == RequestDeadlines.NO_DEADLINE) {
         return true;
       }
@@ -207,7 +207,7 @@ final class DeadlineGate {
      * deadline that has passed since the arrival is no reason to wait, or the next one would be.
      */
     private boolean isAwaitingLead(long deadlineMillis) {
-      long latestMillis = timestampMillis - executor.getLeadMillis(chains.getOwnClusterId());
+      long latestMillis = timestampMillis - views.getLeadMillis(chains.getOwnClusterId());
       return latestMillis > deadlineMillis
           && latestMillis - MIN_STEP_MILLIS > maxTimeMillis.getAsLong();
     }
@@ -220,11 +220,12 @@ final class DeadlineGate {
     }
 
     private long computeMaxTimeMillis() {
-      long timeMillis = clock.computeMaxTimeMillis(ledger.getTopology(), role.sampleCount);
+      long timeMillis =
+          clock.computeMaxTimeMillis(views.getLedger().getTopology(), role.sampleCount);
       if (role == Role.VOTER || timeMillis == MajorityClock.UNBOUNDED) {
         return timeMillis;
       }
-      return clock.findImportedHeight(ledger.getTopology()) < minImportedHeight
+      return clock.findImportedHeight(views.getLedger().getTopology()) < minImportedHeight
           ? MajorityClock.UNBOUNDED
           : timeMillis
               + TimeUnit.NANOSECONDS.toMillis(role.marginNanos + router.getWaitToleranceNanos());

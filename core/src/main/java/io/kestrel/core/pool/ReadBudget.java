@@ -1,8 +1,8 @@
 package io.kestrel.core.pool;
 
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.core.verification.CheckCost;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -30,7 +30,7 @@ final class ReadBudget {
   /** Exceeds the time for which the pool keeps a request. */
   private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private final Ledger ledger;
+  private final ViewHolder views;
   private final BooleanSupplier needsSlowVoter;
   private final Scheduler scheduler;
 
@@ -41,9 +41,9 @@ final class ReadBudget {
   private final Map<Integer, Long> omissionEndNanosByBankId = new HashMap<>();
 
   /** The delay applies only while {@code needsSlowVoter} holds. */
-  ReadBudget(Ledger ledger, BooleanSupplier needsSlowVoter, Scheduler scheduler) {
+  ReadBudget(ViewHolder views, BooleanSupplier needsSlowVoter, Scheduler scheduler) {
     this.needsSlowVoter = needsSlowVoter;
-    this.ledger = ledger;
+    this.views = views;
     this.scheduler = scheduler;
   }
 
@@ -95,7 +95,7 @@ final class ReadBudget {
   /** Counts the keys and UETR links of a valid request that are in certified ID runs. */
   int countOldKeys(PendingRequest pending) {
     if (pending.oldKeyCount < 0) {
-      long certifiedEnd = ledger.getCertifiedRuns().getEnd();
+      long certifiedEnd = views.getLedger().getCertifiedRuns().getEnd();
       pending.oldKeyCount = 0;
       for (long position : pending.getPositions()) {
         pending.oldKeyCount +=

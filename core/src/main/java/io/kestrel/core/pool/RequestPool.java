@@ -8,16 +8,15 @@ import io.kestrel.core.admission.WriteAvailability;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.deadline.MajorityClock;
 import io.kestrel.core.deduplication.RecentTransferIds;
-import io.kestrel.core.merge.CutExecutor;
-import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.pool.PendingRequest.Forwarding;
 import io.kestrel.core.pool.PendingRequest.Origin;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.TimedStep;
-import io.kestrel.core.stage.IndexCoverage;
+import io.kestrel.core.stage.CutResult;
 import io.kestrel.core.stage.Refusal;
 import io.kestrel.core.stage.RefusalCode;
 import io.kestrel.core.store.TransferIdIndex;
@@ -56,7 +55,7 @@ import org.jspecify.annotations.Nullable;
  * RecentTransferIds} holds it now. Together the two cover the whole own chain, whenever the
  * worker's look-up ran.
  */
-public final class RequestPool implements ChainListener, ExecutionListener {
+public final class RequestPool implements ChainListener {
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long PURGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final long RETURN_CHECK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -64,10 +63,9 @@ public final class RequestPool implements ChainListener, ExecutionListener {
 
   private final PublicKey identityKey;
   private final ChainStore chains;
-  private final CutExecutor executor;
+  private final ViewHolder views;
   private final AdmissionPolicy admission;
   private final WriteAvailability availability;
-  private final IndexCoverage coverage;
   private final RequestRouter router;
   private final Scheduler scheduler;
   private final Diagnostics diagnostics;
@@ -89,10 +87,9 @@ public final class RequestPool implements ChainListener, ExecutionListener {
       PublicKey identityKey,
       RequestChecker<PendingRequest> checker,
       ChainStore chains,
-      CutExecutor executor,
+      ViewHolder views,
       AdmissionPolicy admission,
       WriteAvailability availability,
-      IndexCoverage coverage,
       RequestRouter router,
       MajorityClock majorityClock,
       LongSupplier pacingDelayNanos,
@@ -100,10 +97,9 @@ public final class RequestPool implements ChainListener, ExecutionListener {
       Environment environment) {
     this.identityKey = identityKey;
     this.chains = chains;
-    this.executor = executor;
+    this.views = views;
     this.admission = admission;
     this.availability = availability;
-    this.coverage = coverage;
     this.router = router;
     this.scheduler = environment.scheduler();
     this.diagnostics = environment.diagnostics();
@@ -120,10 +116,9 @@ public final class RequestPool implements ChainListener, ExecutionListener {
             scheduler);
     this.overdueRequests = new OverdueRequests(table, router, throttle, this::isAwaitingBatch);
     this.capacity = new PoolCapacity(table, recentIds, overdueRequests, throttle);
-    this.deadlineGate = new DeadlineGate(chains, executor, majorityClock, router, scheduler);
+    this.deadlineGate = new DeadlineGate(chains, views, majorityClock, router, scheduler);
     this.majorityClock = majorityClock;
-    this.readBudget =
-        new ReadBudget(executor.getLedger(), availability::needsQueryingVoter, scheduler);
+    this.readBudget = new ReadBudget(views, availability::needsQueryingVoter, scheduler);
     checker.addListener(this::onChecked);
   }
 
@@ -252,8 +247,8 @@ public final class RequestPool implements ChainListener, ExecutionListener {
             sender,
             origin,
             scheduler.getMonotonicNanos(),
-            executor.getExecutedHeight(chains.getOwnClusterId()),
-            coverage.isComplete(request.getHeader().bankId()));
+            views.getExecutedHeight(chains.getOwnClusterId()),
+            views.getView().isIndexComplete(request.getHeader().bankId()));
     table.add(
         pending,
         origin == Origin.CLIENT
@@ -298,7 +293,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
 
   /** Returns whether {@code payload} is within the limits on returns, which 0.4.0 did not have. */
   public boolean admitsReturns(Payload payload) {
-    return !executor.getLedger().getRules().limitsReturns() || ReadBudget.admitsReturns(payload);
+    return !views.getLedger().getRules().limitsReturns() || ReadBudget.admitsReturns(payload);
   }
 
   /** Records that this replica is about to vote for the batch at {@code height}. */
@@ -442,8 +437,17 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     }
   }
 
-  @Override
-  public void onBatchExecuted(BatchHeader header, Payload payload, long firstPosition) {
+  /** Called once the view is that of {@code result}. */
+  public void onCutExecuted(CutResult.Executed result) {
+    result.batches().forEach(this::recordExecuted);
+    if (throttle.recordCut(result.cut())) {
+      changeListener.run();
+    }
+  }
+
+  private void recordExecuted(CutResult.ExecutedBatch batch) {
+    BatchHeader header = batch.header();
+    Payload payload = batch.payload();
     if (!payload.commands().isEmpty()) {
       admission.updateSuspensions();
       if (admission.detectMove()) {
@@ -453,22 +457,14 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     boolean isOwn = header.clusterId() == chains.getOwnClusterId();
     throttle.recordExecuted(header.height(), payload, isOwn);
     if (isOwn) {
-      recentIds.recordExecuted(header.height(), payload, firstPosition);
+      recentIds.recordExecuted(header.height(), payload, batch.firstPosition());
       admission.removeExecuted(header.height());
       Iterator<PendingRequest> oldest = table.getAll().iterator();
       recentIds.forgetThrough(oldest.hasNext() ? oldest.next().lookupHeight : header.height());
     }
   }
 
-  @Override
-  public void onCutExecuted(BatchHeader cut, boolean endsNetworkEpoch) {
-    if (throttle.recordCut(cut)) {
-      changeListener.run();
-    }
-  }
-
   /** Earlier look-ups do not cover the batches that a snapshot skipped. */
-  @Override
   public void onRestored() {
     table.removeIf(_ -> true);
     recentIds.clear();
@@ -486,7 +482,7 @@ public final class RequestPool implements ChainListener, ExecutionListener {
     Chain chain = chains.findOwnChain();
     if (chain != null) {
       long firstHeight =
-          Math.max(executor.getExecutedHeight(chain.getClusterId()), chain.getBaseHeight()) + 1;
+          Math.max(views.getExecutedHeight(chain.getClusterId()), chain.getBaseHeight()) + 1;
       for (long height = firstHeight; height <= chain.getHeight(); height++) {
         visitor.accept(height, chains.loadPayload(chain.getLink(height)));
       }

@@ -5,6 +5,7 @@ import io.kestrel.core.acceptance.AcceptanceGate;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.ClusterClock;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.command.ComplaintTally;
 import io.kestrel.core.command.ControlMessage;
 import io.kestrel.core.command.ControlRecordPool;
@@ -17,7 +18,6 @@ import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.TimedStep;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.EncodedCommand;
@@ -29,7 +29,6 @@ import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,13 +54,12 @@ public final class BatchBuilder {
 
   private final ChainStore chains;
   private final CutExecutor executor;
-  private final Ledger ledger;
+  private final ViewHolder views;
   private final RequestPool requests;
   private final ControlRecordPool controlRecords;
   private final ReadBarriers readBarriers;
   private final EpochChangeRules epochChanges;
   private final ClusterClock clock;
-  private final BooleanSupplier installationPending;
   private final ReplicaSettings settings;
   private final Scheduler scheduler;
   private final Diagnostics diagnostics;
@@ -84,7 +82,7 @@ public final class BatchBuilder {
   public BatchBuilder(
       ChainStore chains,
       CutExecutor executor,
-      Ledger ledger,
+      ViewHolder views,
       BatchPacer pacer,
       AcceptanceGate acceptanceGate,
       RequestPool requests,
@@ -92,18 +90,16 @@ public final class BatchBuilder {
       ReadBarriers readBarriers,
       EpochChangeRules epochChanges,
       ClusterClock clock,
-      BooleanSupplier installationPending,
       ReplicaSettings settings,
       Environment environment) {
     this.chains = chains;
     this.executor = executor;
-    this.ledger = ledger;
+    this.views = views;
     this.requests = requests;
     this.controlRecords = controlRecords;
     this.readBarriers = readBarriers;
     this.epochChanges = epochChanges;
     this.clock = clock;
-    this.installationPending = installationPending;
     this.settings = settings;
     this.scheduler = environment.scheduler();
     this.diagnostics = environment.diagnostics();
@@ -175,7 +171,9 @@ public final class BatchBuilder {
   /** A cut expires a bounded number of reservations, so a backlog of them needs prompt cuts too. */
   private boolean isBarrierDue(Chain chain) {
     return readBarriers.isDue(chain)
-        || (ledger.hasExpiryBacklog() && chains.isCoordinating() && !executor.isOwnChainOverdue());
+        || (views.getLedger().hasExpiryBacklog()
+            && chains.isCoordinating()
+            && !executor.isOwnChainOverdue());
   }
 
   /** Returns the child of the tip, or null if it cannot be built yet. */
@@ -185,7 +183,7 @@ public final class BatchBuilder {
     BatchHeader parent = tip.header();
     Configuration configuration = tip.nextConfiguration();
     ControlMessage control =
-        controlRecords.selectRecords(chain, ledger.getTopology().networkEpoch());
+        controlRecords.selectRecords(chain, views.getLedger().getTopology().networkEpoch());
     MergePlan plan =
         protocol.createPlan(
             parent,
@@ -228,8 +226,8 @@ public final class BatchBuilder {
             next,
             importRules.listImportHashes(parent, plan.imports(), plan.merge()),
             epochEnd.proofs(),
-            !executor.hasTermHistory(),
-            executor.hasTermHistory() && isBarrierDue(chain),
+            !views.hasTermHistory(),
+            views.hasTermHistory() && isBarrierDue(chain),
             controlRecords.getStateCapacity().selectBatchLimit(commands));
     Batch batch =
         Batch.create(
@@ -291,7 +289,7 @@ public final class BatchBuilder {
 
   boolean hasUnexecutedRecords(Chain chain) {
     return chain.getLastLink().getLastLedgerHeight()
-        > executor.getExecutedHeight(chain.getClusterId());
+        > views.getExecutedHeight(chain.getClusterId());
   }
 
   /** Returns the longest time for which a correct leader delays work after its previous batch. */
@@ -315,7 +313,7 @@ public final class BatchBuilder {
     return !isIsolated(chain)
         && !(executor.isOwnChainOverdue() && chains.isOwnRegionReturning())
         && !isBlocked(chain)
-        && ledger.getTopology().clusterIds().contains(chain.getClusterId());
+        && views.getLedger().getTopology().clusterIds().contains(chain.getClusterId());
   }
 
   public boolean isChainTimeBehind(Chain chain) {
@@ -327,12 +325,13 @@ public final class BatchBuilder {
    * snapshot cannot verify imports below it, so a leader first installs the one that it fetches.
    */
   public boolean isBlocked(Chain chain) {
-    return installationPending.getAsBoolean() || protocol.isChildBlocked(chain.getTip().header());
+    return views.getHistory().installationPending()
+        || protocol.isChildBlocked(chain.getTip().header());
   }
 
   /** Returns whether the chain has long been unordered, and no majority of chains is advancing. */
   private boolean isIsolated(Chain own) {
-    if (own.getHeight() - executor.getExecutedHeight(own.getClusterId())
+    if (own.getHeight() - views.getExecutedHeight(own.getClusterId())
         < MAX_UNORDERED_HEARTBEAT_COUNT) {
       return false;
     }
@@ -344,7 +343,7 @@ public final class BatchBuilder {
         advancingCount++;
       }
     }
-    return advancingCount < MergeRules.getMajoritySize(ledger.getTopology());
+    return advancingCount < MergeRules.getMajoritySize(views.getLedger().getTopology());
   }
 
   /** Returns the imports that a leader with this replica's chains would choose, or null. */
@@ -354,7 +353,7 @@ public final class BatchBuilder {
 
   private boolean isAcceptingCuts(Chain chain, MergePlan plan) {
     return protocol.hasCoordinator()
-        && MergeRules.getCoordinatorId(ledger.getTopology(), plan.merge().term())
+        && MergeRules.getCoordinatorId(views.getLedger().getTopology(), plan.merge().term())
             != chain.getClusterId();
   }
 

@@ -2,12 +2,11 @@ package io.kestrel.core.proposal;
 
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.command.ReadinessPool;
 import io.kestrel.core.command.ReadinessPool.Claim;
-import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.Decision;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.ledger.PendingChange;
 import io.kestrel.ledger.Withdrawals;
 import io.kestrel.protocol.VerificationException;
@@ -40,8 +39,7 @@ public final class EpochChangeRules implements ChainListener {
 
   private final int clusterId;
   private final PublicKey identityKey;
-  private final Ledger ledger;
-  private final CutExecutor executor;
+  private final ViewHolder views;
   private final ReadinessPool pool;
   private final BooleanSupplier endedKeysErased;
   private long lastWithdrawalHeight;
@@ -62,14 +60,12 @@ public final class EpochChangeRules implements ChainListener {
   public EpochChangeRules(
       int clusterId,
       PublicKey identityKey,
-      Ledger ledger,
-      CutExecutor executor,
+      ViewHolder views,
       ReadinessPool pool,
       BooleanSupplier endedKeysErased) {
     this.clusterId = clusterId;
     this.identityKey = identityKey;
-    this.ledger = ledger;
-    this.executor = executor;
+    this.views = views;
     this.pool = pool;
     this.endedKeysErased = endedKeysErased;
   }
@@ -82,7 +78,8 @@ public final class EpochChangeRules implements ChainListener {
     for (EncodedCommand command : payload.commands()) {
       if (isWithdrawal(command)) {
         lastWithdrawalHeight = chain.getHeight();
-        if (ledger.findCommandError(command, chain.getTip().header().timestampMillis()) == null) {
+        if (views.getLedger().findCommandError(command, chain.getTip().header().timestampMillis())
+            == null) {
           lastAuthenticWithdrawalHeight = chain.getHeight();
         }
       }
@@ -162,7 +159,7 @@ public final class EpochChangeRules implements ChainListener {
   }
 
   private @Nullable Activation findDue(Chain chain) {
-    return lastAuthenticWithdrawalHeight > executor.getExecutedHeight(clusterId)
+    return lastAuthenticWithdrawalHeight > views.getExecutedHeight(clusterId)
         ? null
         : findAllowed(chain, chain.getTip().header().timestampMillis() - MAX_DUE_PROOF_AGE_MILLIS);
   }
@@ -180,14 +177,14 @@ public final class EpochChangeRules implements ChainListener {
   }
 
   private List<Decision> listDecisions(Configuration current) {
-    ClusterState cluster = ledger.getClusters().get(clusterId);
+    ClusterState cluster = views.getLedger().getClusters().get(clusterId);
     return cluster.getConfiguration().epoch() == current.epoch()
         ? cluster.getDecisions()
         : List.of();
   }
 
   private boolean areWithdrawalsExecuted() {
-    return lastWithdrawalHeight <= executor.getExecutedHeight(clusterId);
+    return lastWithdrawalHeight <= views.getExecutedHeight(clusterId);
   }
 
   private boolean hasWithdrawal(List<EncodedCommand> commands) {

@@ -13,7 +13,6 @@ import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.ReplicaLog;
 import io.kestrel.core.chain.VerificationBudgets;
 import io.kestrel.core.command.ControlRecordPool;
-import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.pool.PendingRequest;
 import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.runtime.Environment;
@@ -46,7 +45,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the cluster's {@link AgreementEngine} on this replica's chains, pools and log. */
-public final class LocalAgreement implements AgreementHost, ChainListener, ExecutionListener {
+public final class LocalAgreement implements AgreementHost, ChainListener {
   /** A view that returns to a draining voter this soon has found no better leader. */
   private static final long MIN_HANDOVER_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -261,14 +260,12 @@ public final class LocalAgreement implements AgreementHost, ChainListener, Execu
     scheduleStep();
   }
 
-  @Override
-  public void onCutExecuted(BatchHeader cut, boolean endsNetworkEpoch) {
+  public void onCutExecuted(boolean endsNetworkEpoch) {
     if (endsNetworkEpoch || validation.isWaiting() || storage.isWaiting()) {
       scheduleStep();
     }
   }
 
-  @Override
   public void onRestored() {
     Chain chain = chains.findOwnChain();
     if (chain != null && chain.getHeight() == chain.getBaseHeight()) {

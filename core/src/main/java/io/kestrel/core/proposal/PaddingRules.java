@@ -1,8 +1,8 @@
 package io.kestrel.core.proposal;
 
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.command.CommandSlots;
 import io.kestrel.core.runtime.TokenBucket;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.batch.MarkedRequest;
@@ -34,13 +34,13 @@ public final class PaddingRules {
   /** Stands for the signature checks that a command costs every replica. */
   private static final int COMMAND_OVERHEAD_BYTES = 1 << 10;
 
-  private final Ledger ledger;
+  private final ViewHolder views;
   private final CommandSlots slots;
   private final Scheduler scheduler;
   private final Map<PublicKey, TokenBucket> budgetByLeader = new HashMap<>();
 
-  public PaddingRules(Ledger ledger, CommandSlots slots, Scheduler scheduler) {
-    this.ledger = ledger;
+  public PaddingRules(ViewHolder views, CommandSlots slots, Scheduler scheduler) {
+    this.views = views;
     this.slots = slots;
     this.scheduler = scheduler;
   }
@@ -58,8 +58,8 @@ public final class PaddingRules {
       @Override
       public boolean getAsBoolean() {
         verifyRecordCounts(payload, configuration);
-        boolean hasLedgerChanged = checkedVersion != ledger.getMembershipVersion();
-        checkedVersion = ledger.getMembershipVersion();
+        boolean hasLedgerChanged = checkedVersion != views.getLedger().getMembershipVersion();
+        checkedVersion = views.getLedger().getMembershipVersion();
         return hasLedgerChanged
             && tryCharge(leader, countWastedBytes(payload.commands(), timestampMillis));
       }

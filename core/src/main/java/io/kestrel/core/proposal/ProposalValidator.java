@@ -3,14 +3,13 @@ package io.kestrel.core.proposal;
 import io.kestrel.core.acceptance.AcceptanceGate;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ClusterClock;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.command.ComplaintTally;
 import io.kestrel.core.command.ControlRecordPool;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.ImportRules;
 import io.kestrel.core.pool.RequestPool;
-import io.kestrel.core.stage.IndexCoverage;
 import io.kestrel.core.verification.RequestAttestations;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.BatchHeader;
@@ -23,6 +22,7 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.membership.Voter;
 import io.kestrel.protocol.transfer.RequestHeader;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -36,12 +36,12 @@ import java.util.function.BooleanSupplier;
  */
 public final class ProposalValidator {
   private final SigningContext signing;
+  private final PublicKey identityKey;
   private final ImportRules importRules;
   private final CutExecutor executor;
-  private final Ledger ledger;
+  private final ViewHolder views;
   private final RequestPool requests;
   private final ControlRecordPool controlRecords;
-  private final IndexCoverage coverage;
   private final RequestAttestations attestations;
   private final EpochChangeRules epochChanges;
   private final ClusterClock clock;
@@ -51,28 +51,28 @@ public final class ProposalValidator {
 
   public ProposalValidator(
       SigningContext signing,
+      PublicKey identityKey,
       PaddingRules padding,
       BatchRateLimit rateLimit,
       AcceptanceGate acceptanceGate,
       ImportRules importRules,
       CutExecutor executor,
-      Ledger ledger,
+      ViewHolder views,
       RequestPool requests,
       ControlRecordPool controlRecords,
-      IndexCoverage coverage,
       RequestAttestations attestations,
       EpochChangeRules epochChanges,
       ClusterClock clock) {
     this.signing = signing;
+    this.identityKey = identityKey;
     this.padding = padding;
     this.rateLimit = rateLimit;
     this.acceptanceGate = acceptanceGate;
     this.importRules = importRules;
     this.executor = executor;
-    this.ledger = ledger;
+    this.views = views;
     this.requests = requests;
     this.controlRecords = controlRecords;
-    this.coverage = coverage;
     this.attestations = attestations;
     this.epochChanges = epochChanges;
     this.clock = clock;
@@ -118,7 +118,9 @@ public final class ProposalValidator {
       require(request.expiryMillis() >= header.timestampMillis(), "%s has expired", request);
     }
     require(requests.admitsReturns(payload), "a request or a bank has too many returns");
-    RequestValidation ownCheck = new RequestValidation(requests, coverage, payload, leader);
+    RequestValidation ownCheck =
+        new RequestValidation(
+            requests, views, maySkipDuplicateCheck(configuration), payload, leader);
     // The requests come first, so that an attestation waits for no import.
     return checkInOrder(
         attestations.createCheck(
@@ -131,12 +133,21 @@ public final class ProposalValidator {
                     command ->
                         controlRecords.meetsPreconditions(command, header.timestampMillis())),
         () -> controlRecords.getStateCapacity().acceptsBatchLimit(payload),
-        () -> payload.startsTermHistory() || executor.hasTermHistory(),
+        () -> payload.startsTermHistory() || views.hasTermHistory(),
         () -> verifyMergeFields(header, parent, complainedTerm, payload),
         () -> epochChanges.verifyEpochEnd(configuration, header.timestampMillis(), payload),
         requests.createDeadlineCheck(payload),
         () -> rateLimit.tryAcquire(payload),
         () -> verifyVotedCutImported(header, payload));
+  }
+
+  /**
+   * Reads the configuration of the height that is being voted on, and not the ledger state: the
+   * bound of f voters that skip the check holds for each configuration's own flags.
+   */
+  private boolean maySkipDuplicateCheck(Configuration configuration) {
+    Voter voter = configuration.findVoter(identityKey);
+    return voter != null && !voter.complete();
   }
 
   /** Returns a check that resumes at the first of {@code checks} that has not passed. */
@@ -163,8 +174,8 @@ public final class ProposalValidator {
   /** Returns whether this replica holds, or has executed, all that {@code header} imports. */
   boolean holdsImports(BatchHeader header) {
     int networkEpoch = header.merge().networkEpoch();
-    return networkEpoch <= ledger.getTopology().networkEpoch()
-        && importRules.holdsImports(header, ledger.getTopology());
+    return networkEpoch <= views.getLedger().getTopology().networkEpoch()
+        && importRules.holdsImports(header, views.getLedger().getTopology());
   }
 
   private boolean verifyVotedCutImported(BatchHeader header, Payload payload) {
@@ -192,11 +203,11 @@ public final class ProposalValidator {
   private boolean verifyMergeFields(
       BatchHeader header, BatchHeader parent, long complainedTerm, Payload payload) {
     int networkEpoch = header.merge().networkEpoch();
-    int executedNetworkEpoch = ledger.getTopology().networkEpoch();
+    int executedNetworkEpoch = views.getLedger().getTopology().networkEpoch();
     if (networkEpoch > executedNetworkEpoch) {
       return false;
     }
-    Topology topology = ledger.getTopology(networkEpoch);
+    Topology topology = views.getLedger().getTopology(networkEpoch);
     if (!importRules.holdsImports(header, topology)) {
       return false;
     }

@@ -1,9 +1,9 @@
 package io.kestrel.core.proposal;
 
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.pool.BatchMarker;
 import io.kestrel.core.pool.PendingRequest;
 import io.kestrel.core.pool.RequestPool;
-import io.kestrel.core.stage.IndexCoverage;
 import io.kestrel.core.verification.RequestAttestations;
 import io.kestrel.core.verification.RequestCheck;
 import io.kestrel.protocol.VerificationException;
@@ -20,7 +20,11 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
   private static final int NO_INDEX = -1;
 
   private final RequestPool pool;
-  private final IndexCoverage coverage;
+  private final ViewHolder views;
+
+  /** Whether the chain lists this voter as incomplete, so that it votes without the check. */
+  private final boolean maySkipDuplicateCheck;
+
   private final Payload payload;
   private final List<MarkedRequest> marked;
   private final PublicKey leader;
@@ -33,9 +37,15 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
   /** Until this request is ready, another pass over a large proposal would be wasted. */
   private int blockingIndex = NO_INDEX;
 
-  RequestValidation(RequestPool pool, IndexCoverage coverage, Payload payload, PublicKey leader) {
+  RequestValidation(
+      RequestPool pool,
+      ViewHolder views,
+      boolean maySkipDuplicateCheck,
+      Payload payload,
+      PublicKey leader) {
     this.pool = pool;
-    this.coverage = coverage;
+    this.views = views;
+    this.maySkipDuplicateCheck = maySkipDuplicateCheck;
     this.payload = payload;
     this.marked = payload.requests();
     this.leader = leader;
@@ -150,14 +160,14 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
     return switch (entry.getState()) {
       case UNDECIDED -> true;
       case CHECKING_RETURNS -> pool.isReturnCheckOverdue(entry);
-      case RESOLVING -> !coverage.hasAllIdsLocally();
-      case VALID -> !entry.isLookupComplete() && !coverage.maySkipDuplicateCheck();
+      case RESOLVING -> !views.getCoverage().hasAllIdsLocally();
+      case VALID -> !entry.isLookupComplete() && !maySkipDuplicateCheck;
       case DEFERRED, QUEUED, VERIFYING, INVALID -> false;
     };
   }
 
   private @Nullable PendingRequest findEntry(Request request) {
-    if (coverage.isComplete(request.getHeader().bankId()) || coverage.maySkipDuplicateCheck()) {
+    if (views.getView().isIndexComplete(request.getHeader().bankId()) || maySkipDuplicateCheck) {
       return pool.findOrAdd(request, leader);
     }
     abstaining = true;

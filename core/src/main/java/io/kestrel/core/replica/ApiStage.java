@@ -42,7 +42,7 @@ final class ApiStage {
                 ordering.evidence,
                 ordering.epochChanges,
                 sync.getIdIndex(),
-                sync.getIndexCoverage(),
+                sync::getIndexCoverage,
                 sync::confirmStoredHistory,
                 sync::confirmClusterHistory,
                 sync::startRetirementPoll,

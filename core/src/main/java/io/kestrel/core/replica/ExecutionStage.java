@@ -3,11 +3,14 @@ package io.kestrel.core.replica;
 import io.kestrel.core.chain.LeaderLocator;
 import io.kestrel.core.divergence.DivergenceMonitor;
 import io.kestrel.core.exchange.BatchExchange;
+import io.kestrel.core.execution.CutResultPublisher;
 import io.kestrel.core.execution.sync.StateSync;
 import io.kestrel.core.replica.MessageDispatcher.Senders;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.stage.CutResultReceiver;
 import io.kestrel.core.stage.StageId;
+import io.kestrel.protocol.runtime.Scheduler;
 import java.util.List;
 import java.util.function.LongSupplier;
 
@@ -17,6 +20,7 @@ final class ExecutionStage {
   final DivergenceMonitor divergence;
 
   private final ReplicatedState state;
+  private final Scheduler scheduler;
 
   ExecutionStage(
       ReplicaContext context,
@@ -27,6 +31,7 @@ final class ExecutionStage {
       LongSupplier pacingDelayNanos,
       Runnable onDiverged) {
     this.state = state;
+    this.scheduler = environment.scheduler();
     sync =
         new StateSync(
             context.genesis(),
@@ -54,8 +59,13 @@ final class ExecutionStage {
   }
 
   /** Binds this stage's ports, and adds its routes. */
-  void connect(MessageDispatcher dispatcher) {
+  void connect(MessageDispatcher dispatcher, CutResultReceiver ordering) {
+    CutResultPublisher publisher =
+        new CutResultPublisher(
+            state.executor, sync::getIndexCoverage, sync::getHistoryStatus, ordering);
     state.executor.addListener(sync);
+    state.executor.addListener(publisher);
+    scheduler.schedulePeriodically(Scheduler.TICK_NANOS, publisher::refreshView);
     dispatcher.addRoute(
         StageId.EXECUTION, Topic.STATE_REPORTS, Senders.KNOWN_PEERS, divergence::onMessage);
     for (Topic topic : List.of(Topic.SYNC, Topic.BULK_SYNC)) {

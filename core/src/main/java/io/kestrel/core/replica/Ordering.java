@@ -12,6 +12,7 @@ import io.kestrel.core.chain.BatchFetcher;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.command.CommandSlots;
 import io.kestrel.core.command.ControlRecordPool;
 import io.kestrel.core.command.ReadinessPool;
@@ -36,7 +37,7 @@ import io.kestrel.core.proposal.ProposalValidator;
 import io.kestrel.core.proposal.ReadBarriers;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ReplicaSettings;
-import io.kestrel.core.stage.IndexCoverage;
+import io.kestrel.core.stage.CutResult;
 import io.kestrel.core.store.EpochKeys;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.store.TransferIdIndex;
@@ -44,7 +45,6 @@ import io.kestrel.core.verification.CheckerSelection;
 import io.kestrel.core.verification.ClusterCoverage;
 import io.kestrel.core.verification.RequestAttestations;
 import io.kestrel.core.verification.RequestChecker;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import java.util.function.BooleanSupplier;
@@ -85,16 +85,14 @@ final class Ordering {
       ReplicatedState state,
       BatchExchange exchange,
       TransferIdIndex idIndex,
-      IndexCoverage coverage,
       ReadinessPool readiness,
-      BooleanSupplier endedKeysErased,
-      BooleanSupplier installationPending) {
+      BooleanSupplier endedKeysErased) {
     this.signing = signing;
     this.settings = settings;
     this.environment = environment;
     this.state = state;
     ChainStore chains = state.chains;
-    Ledger ledger = state.ledger;
+    ViewHolder views = state.views;
     PeerDirectory directory = state.directory;
 
     epochKeys = new EpochKeys(directory.getIdentityKey(), storage.epochKeys());
@@ -102,16 +100,15 @@ final class Ordering {
         new ClusterCoverage(
             chains,
             directory,
-            coverage::areAllBanksComplete,
-            coverage::getFirstSkippedPosition,
+            () -> views.getCoverage().areAllBanksComplete(),
+            () -> views.getCoverage().getFirstSkippedPosition(),
             environment);
     availability =
         new WriteAvailability(
-            ledger,
+            views,
             chains,
             state.executor,
             directory,
-            coverage,
             clusterCoverage,
             this::getQuorumDelayNanos,
             settings,
@@ -133,20 +130,19 @@ final class Ordering {
     regionClocks =
         new RegionClocks(
             chains,
-            ledger,
+            views,
             directory,
             state.clock,
             peerClockBounds,
             environment.network(),
             environment.scheduler());
-    requests = createRequestPool(coverage);
+    requests = createRequestPool();
     controlRecords =
         new ControlRecordPool(
             signing,
             chains,
-            ledger,
-            new CommandSlots(
-                ledger, () -> state.executor.getExecutedHeight(chains.getOwnClusterId())),
+            views,
+            new CommandSlots(settings.clusterId(), views),
             directory,
             this::findLeader,
             state.budgets,
@@ -154,20 +150,15 @@ final class Ordering {
 
     epochChanges =
         new EpochChangeRules(
-            settings.clusterId(),
-            directory.getIdentityKey(),
-            ledger,
-            state.executor,
-            readiness,
-            endedKeysErased);
-    acceptanceGate = new AcceptanceGate(chains, ledger);
+            settings.clusterId(), directory.getIdentityKey(), views, readiness, endedKeysErased);
+    acceptanceGate = new AcceptanceGate(chains, views);
     readBarriers =
         new ReadBarriers(
             directory.getIdentityKey(), chains, this::findLeader, environment.network());
-    agreement = createAgreement(exchange, coverage, installationPending);
+    agreement = createAgreement(exchange);
     acceptanceCollector =
         new AcceptanceCollector(
-            signing, chains, state.executor, ledger, directory, this::findLeader, environment);
+            signing, chains, state.executor, views, directory, this::findLeader, environment);
     acceptanceVoter = createAcceptanceVoter(exchange);
     readBarriers.setChangeListener(agreement::scheduleStep);
     readiness.setChangeListener(agreement::scheduleStep);
@@ -178,7 +169,7 @@ final class Ordering {
             directory.getIdentityKey(),
             chains,
             state.executor,
-            ledger,
+            views,
             availability,
             controlRecords,
             epochKeys,
@@ -195,9 +186,18 @@ final class Ordering {
     state.chains.addListener(acceptanceGate);
     state.chains.addListener(acceptanceCollector);
     state.chains.addListener(agreement);
-    state.executor.addListener(acceptanceGate);
-    state.executor.addListener(requests);
-    state.executor.addListener(agreement);
+  }
+
+  /** The pool comes first, since the agreement resumes checks that read its recent IDs. */
+  void onCutExecuted(CutResult.Executed result) {
+    requests.onCutExecuted(result);
+    agreement.onCutExecuted(result.endsNetworkEpoch());
+  }
+
+  void onRestored() {
+    acceptanceGate.onRestored();
+    requests.onRestored();
+    agreement.onRestored();
   }
 
   void start() {
@@ -214,7 +214,7 @@ final class Ordering {
     }
   }
 
-  private RequestPool createRequestPool(IndexCoverage coverage) {
+  private RequestPool createRequestPool() {
     RequestRouter router =
         new RequestRouter(
             state.directory,
@@ -229,10 +229,9 @@ final class Ordering {
         state.directory.getIdentityKey(),
         checker,
         state.chains,
-        state.executor,
-        new AdmissionPolicy(settings.clusterId(), state.ledger, environment.scheduler()),
+        state.views,
+        new AdmissionPolicy(settings.clusterId(), state.views, environment.scheduler()),
         availability,
-        coverage,
         router,
         new MajorityClock(state.chains, state.clock, regionClocks, environment.scheduler()),
         pacer::getExtraDelayNanos,
@@ -240,13 +239,12 @@ final class Ordering {
         environment);
   }
 
-  private LocalAgreement createAgreement(
-      BatchFetcher fetcher, IndexCoverage coverage, BooleanSupplier installationPending) {
+  private LocalAgreement createAgreement(BatchFetcher fetcher) {
     BatchBuilder builder =
         new BatchBuilder(
             state.chains,
             state.executor,
-            state.ledger,
+            state.views,
             pacer,
             acceptanceGate,
             requests,
@@ -254,22 +252,21 @@ final class Ordering {
             readBarriers,
             epochChanges,
             state.clock,
-            installationPending,
             settings,
             environment);
     ProposalValidator validator =
         new ProposalValidator(
             signing,
+            state.directory.getIdentityKey(),
             new PaddingRules(
-                state.ledger, controlRecords.getCommandSlots(), environment.scheduler()),
+                state.views, controlRecords.getCommandSlots(), environment.scheduler()),
             new BatchRateLimit(pacer, environment.scheduler()),
             acceptanceGate,
             new ImportRules(state.chains),
             state.executor,
-            state.ledger,
+            state.views,
             requests,
             controlRecords,
-            coverage,
             attestations,
             epochChanges,
             state.clock);
@@ -304,7 +301,7 @@ final class Ordering {
         acceptanceGate,
         acceptanceCollector,
         state.chains,
-        state.executor,
+        state.views,
         state.log,
         state.directory,
         new AcceptanceVoter.Roles(
@@ -318,7 +315,7 @@ final class Ordering {
 
   private AgreementEngine createEngine(AgreementHost host) {
     return AgreementEngines.create(
-        state.ledger.getClusters().get(settings.clusterId()).getEngineName(),
+        state.views.getLedger().getClusters().get(settings.clusterId()).getEngineName(),
         host,
         environment.scheduler(),
         signing,

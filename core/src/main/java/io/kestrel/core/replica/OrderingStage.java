@@ -14,6 +14,9 @@ import io.kestrel.core.runtime.AddressProber;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.stage.CutResult;
+import io.kestrel.core.stage.CutResultReceiver;
+import io.kestrel.core.stage.OrderingView;
 import io.kestrel.core.stage.StageId;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.batch.EncodedCommand;
@@ -22,7 +25,7 @@ import io.kestrel.protocol.crypto.SigningContext;
 import java.util.function.BiConsumer;
 
 /** Constructs and connects the parts of {@link StageId#ORDERING}. */
-final class OrderingStage {
+final class OrderingStage implements CutResultReceiver {
   final BatchExchange exchange;
   final MembershipAgent membership;
   final Ordering ownChain;
@@ -50,7 +53,7 @@ final class OrderingStage {
         new ReadinessPool(
             signing,
             settings.clusterId(),
-            state.ledger,
+            state.views,
             state.directory,
             state.budgets,
             environment);
@@ -58,13 +61,9 @@ final class OrderingStage {
         new MembershipAgent(
             signing,
             context.identityKey(),
-            state.ledger,
+            state.views,
             state.chains,
-            state.executor::getNetworkTimeMillis,
             this::submitCommand,
-            sync::isHandoverComplete,
-            sync::getStatus,
-            sync::findRunCertification,
             this::isReadyToVote,
             () -> state.log.writeVoteState(AgreementEngines.createInitialVoteState(), () -> {}),
             new ReadinessProver(
@@ -81,17 +80,15 @@ final class OrderingStage {
             state,
             exchange,
             sync.getIdIndex(),
-            sync.getIndexCoverage(),
             readiness,
-            membership::areEndedKeysErased,
-            sync::isSnapshotInstallationPending);
+            membership::areEndedKeysErased);
     health =
         new HealthMonitor(
             samples,
             state.log,
             new StoreStalls(storage),
             state.chains,
-            state.ledger,
+            state.views,
             state.directory,
             ownChain.agreement::findStatus,
             ownChain.pacer::recordCpuPressure,
@@ -101,7 +98,7 @@ final class OrderingStage {
   /** Binds this stage's ports, and adds its routes. */
   void connect(MessageDispatcher dispatcher) {
     ownChain.addListeners();
-    state.executor.addListener(exchange);
+
     dispatcher.addRoute(
         StageId.ORDERING,
         Topic.AGREEMENT,
@@ -159,6 +156,30 @@ final class OrderingStage {
     ownChain.start();
     membership.start();
     health.start();
+  }
+
+  /** Replaces the view, and then updates everything that is derived from it, within one task. */
+  @Override
+  public void onCutResult(CutResult result) {
+    state.views.applyResult(result);
+    switch (result) {
+      case CutResult.Executed executed -> {
+        ownChain.onCutExecuted(executed);
+        exchange.onCutExecuted();
+        membership.onCutExecuted(executed.cut());
+      }
+      case CutResult.Restored _ -> {
+        state.directory.excludeRetiredClusters();
+        ownChain.onRestored();
+        exchange.onRestored();
+        membership.onRestored();
+      }
+    }
+  }
+
+  @Override
+  public void onViewRefreshed(OrderingView view) {
+    state.views.refreshView(view);
   }
 
   boolean isReadyToVote() {

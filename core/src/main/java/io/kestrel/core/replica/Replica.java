@@ -136,11 +136,11 @@ public final class Replica {
             environment);
     dispatcher =
         new MessageDispatcher(state.directory, this::findLeader, state.budgets, links, samples);
-    // The pool indexes a cut's transfer IDs before a snapshot of that cut flushes the index.
     ordering.connect(dispatcher);
+    // The API's submissions must reach ordering after the results of all cuts that the API has
+    // seen.
+    execution.connect(dispatcher, ordering);
     api.connect(dispatcher);
-    execution.connect(dispatcher);
-    state.executor.addListener(ordering.membership);
   }
 
   private Environment createEnvironment(StageId stage) {

@@ -5,10 +5,11 @@ import io.kestrel.core.chain.ClusterClock;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.ReplicaLog;
 import io.kestrel.core.chain.VerificationBudgets;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.merge.CutExecutor;
-import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.merge.MergeProtocol;
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.stage.OrderingView;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -21,6 +22,7 @@ final class ReplicatedState {
   final ReplicaLog log;
   final ChainStore chains;
   final Ledger ledger;
+  final ViewHolder views;
   final CutExecutor executor;
   final PeerDirectory directory;
   final VerificationBudgets budgets;
@@ -37,6 +39,7 @@ final class ReplicatedState {
     log = new ReplicaLog(storage.log());
     chains = new ChainStore(clusterId, log, scheduler);
     ledger = new Ledger(genesis, environment.signatureScheme(), storage.createEntrySink());
+    views = new ViewHolder(OrderingView.createInitial(genesis, clusterId, ledger.createView()));
     executor =
         new CutExecutor(
             genesis.getNetworkId(),
@@ -47,18 +50,11 @@ final class ReplicatedState {
             scheduler,
             environment.diagnostics());
     executor.setPauseCondition(storage::hasWriteBacklog);
-    directory = new PeerDirectory(identityKey, chains, ledger, scheduler);
+    directory = new PeerDirectory(identityKey, chains, views, scheduler);
     budgets = new VerificationBudgets(directory, scheduler);
     clock = new ClusterClock(directory, scheduler);
     chains.addListener(directory);
     chains.addListener(executor);
-    executor.addListener(
-        new ExecutionListener() {
-          @Override
-          public void onRestored() {
-            directory.excludeRetiredClusters();
-          }
-        });
   }
 
   void replayLog(Diagnostics diagnostics) {

@@ -32,7 +32,7 @@ public final class IndexChecker {
     for (int position = 0; position < size; position++) {
       if (canonical.get(position) instanceof TransferEntry entry
           && isHome(replica.getLedger().findBank(entry.bankId()), clusterId)
-          && coverage.isComplete(entry.bankId())) {
+          && coverage.isComplete(replica.getLedger().findBank(entry.bankId()))) {
         long[] actual =
             replica.getStateSync().getIdIndex().findPositions(listCoveredKeys(replica, entry));
         SimulationFailure.check(
@@ -74,7 +74,7 @@ public final class IndexChecker {
                 .getReplica()
                 .getStateSync()
                 .getIndexCoverage()
-                .isComplete(transfer.bankId())) {
+                .isComplete(member.getReplica().getLedger().findBank(transfer.bankId()))) {
           keysByBankId
               .computeIfAbsent(transfer.bankId(), _ -> new ArrayList<>())
               .addAll(listCoveredKeys(member.getReplica(), transfer));
@@ -102,7 +102,7 @@ public final class IndexChecker {
         .filter(
             key ->
                 !key.equals(TransferKey.createReservationEndKey(key.idHigh()))
-                    || coverage.isComplete(key.bankId()))
+                    || coverage.isComplete(replica.getLedger().findBank(key.bankId())))
         .toList();
   }
 

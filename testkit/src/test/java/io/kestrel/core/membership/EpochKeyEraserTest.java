@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.ReplicaLog;
+import io.kestrel.core.chain.ViewHolder;
+import io.kestrel.core.stage.OrderingView;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.Ledger;
@@ -86,7 +88,13 @@ class EpochKeyEraserTest {
             new SimulatedProcess(simulation.getEvents(), simulation.getRandom(), _ -> {}));
     Ledger ledger = new Ledger(genesis, FastSignatureScheme.INSTANCE, (_, _, _) -> {});
     EpochKeyEraser eraser =
-        new EpochKeyEraser(0, identityKey, ledger, chains, storage, /* environment= */ null);
+        new EpochKeyEraser(
+            0,
+            identityKey,
+            new ViewHolder(OrderingView.createInitial(genesis, 0, ledger.createView())),
+            chains,
+            storage,
+            /* environment= */ null);
     assertThat(eraser.areEndedKeysErased()).isFalse();
     List<Voter> voters = new ArrayList<>(ledger.getConfiguration(0).voters());
     voters.set(

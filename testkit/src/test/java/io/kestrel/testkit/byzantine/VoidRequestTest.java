@@ -93,7 +93,9 @@ class VoidRequestTest {
     for (SimulatedReplica voter : simulation.getReplicas(NEW_HOME).subList(1, 4)) {
       StateSync sync = voter.getReplica().getStateSync();
       assertThat(sync.getStatus().missingEntryCount()).isPositive();
-      assertThat(sync.getIndexCoverage().isComplete(BANK_ID)).isTrue();
+      assertThat(
+              sync.getIndexCoverage().isComplete(voter.getReplica().getLedger().findBank(BANK_ID)))
+          .isTrue();
       assertThat(sync.getIdIndex().findPositions(transfer.listKeys(BANK_ID)))
           .containsExactly(TransferIdIndex.ABSENT);
     }

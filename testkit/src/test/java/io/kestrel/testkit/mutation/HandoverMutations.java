@@ -57,9 +57,9 @@ final class HandoverMutations {
         new Mutation(
             "a learner relies on its old flag",
             "core.membership.MembershipAgent",
-            "history = syncStatus.get();",
-            "history = member.isComplete() ? new io.kestrel.core.execution.sync.SyncStatus(0,"
-                + " false, 0, 0, false, 0, true, 0, null) : syncStatus.get();",
+            "history = views.getHistory();",
+            "history = member.isComplete() ? new HistoryStatus(0, 0, false, true, false, false,"
+                + " null) : views.getHistory();",
             CAMPAIGN,
             "promoted as complete"),
         new Mutation(

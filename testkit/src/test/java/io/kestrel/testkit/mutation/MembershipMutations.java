@@ -35,7 +35,7 @@ final class MembershipMutations {
         new Mutation(
             "activation after a certified withdrawal",
             "core.proposal.EpochChangeRules",
-            "return lastWithdrawalHeight <= executor.getExecutedHeight(clusterId);",
+            "return lastWithdrawalHeight <= views.getExecutedHeight(clusterId);",
             "return true;",
             createDetector("certifiedCancellationPreventsTheActivationBeforeItExecutes"),
             "next configuration that was not decided"),

@@ -322,7 +322,7 @@ long getAcceptedHeight(int clusterId, CutId term) {
         new Mutation(
             "leader need not start the term history",
             "core.proposal.ProposalValidator",
-            "payload.startsTermHistory() || executor.hasTermHistory()",
+            "payload.startsTermHistory() || views.hasTermHistory()",
             "true",
             Detector.create(
                 "byzantine.TermHistoryStartTest", "leaderThatDoesNotStartTheTermHistoryIsReplaced"),

@@ -73,17 +73,11 @@ final class AcceptanceHarness {
             random,
             FastSignatureScheme.INSTANCE,
             events.createDiagnostics("replica"));
-    PeerDirectory directory = new PeerDirectory(getIdentityKey(3), chains, replica.ledger, process);
-    gate = new AcceptanceGate(chains, replica.ledger);
+    PeerDirectory directory = new PeerDirectory(getIdentityKey(3), chains, replica.views, process);
+    gate = new AcceptanceGate(chains, replica.views);
     AcceptanceCollector collector =
         new AcceptanceCollector(
-            SIGNING,
-            chains,
-            replica.executor,
-            replica.ledger,
-            directory,
-            () -> LEADER,
-            environment);
+            SIGNING, chains, replica.executor, replica.views, directory, () -> LEADER, environment);
     AcceptanceVoter.Roles roles =
         new AcceptanceVoter.Roles(
             () -> LEADER, _ -> getEpochKey(3), List::of, () -> 0, () -> false);
@@ -93,7 +87,7 @@ final class AcceptanceHarness {
             gate,
             collector,
             chains,
-            replica.executor,
+            replica.views,
             replica.log,
             directory,
             roles,

@@ -3,11 +3,18 @@ package io.kestrel.testkit.ordering;
 import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.ReplicaLog;
+import io.kestrel.core.chain.ViewHolder;
+import io.kestrel.core.execution.CutResultPublisher;
 import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.CutMerge;
 import io.kestrel.core.merge.ImportRules;
 import io.kestrel.core.merge.MergeRules;
+import io.kestrel.core.stage.CutResult;
+import io.kestrel.core.stage.CutResultReceiver;
 import io.kestrel.core.stage.ExecutionPoint;
+import io.kestrel.core.stage.HistoryStatus;
+import io.kestrel.core.stage.IndexCoverage;
+import io.kestrel.core.stage.OrderingView;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.Batch;
@@ -39,6 +46,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -54,9 +62,13 @@ public final class ChainHarness {
   public final ChainStore chains;
   final Ledger ledger;
   final CutExecutor executor;
+  final ViewHolder views;
   final ImportRules importRules;
 
   private final Deque<Runnable> diskTasks = new ArrayDeque<>();
+  private final CutResultPublisher publisher;
+  private Consumer<CutResult> resultListener = _ -> {};
+  private boolean isIndexComplete = true;
 
   /** Starts from the genesis, and replays the log on {@code disk}. */
   public ChainHarness(Genesis genesis, int clusterId, SimulatedDisk disk) {
@@ -82,6 +94,14 @@ public final class ChainHarness {
             idleScheduler,
             diagnostics);
     importRules = new ImportRules(chains);
+    views = new ViewHolder(OrderingView.createInitial(genesis, clusterId, ledger.createView()));
+    publisher =
+        new CutResultPublisher(
+            executor,
+            () -> IndexCoverage.createUniform(clusterId, isIndexComplete),
+            () -> HistoryStatus.UNKNOWN,
+            new ResultReceiver());
+    executor.addListener(publisher);
     chains.addListener(executor);
     executor.restore(
         ExecutionPoint.createInitial(genesis.getNetworkId(), genesis.getConfigurations()));
@@ -171,6 +191,29 @@ public final class ChainHarness {
   void runDiskTasks() {
     while (!diskTasks.isEmpty()) {
       diskTasks.removeFirst().run();
+    }
+  }
+
+  /** Sets what runs after each result has replaced the view. */
+  void setResultListener(Consumer<CutResult> listener) {
+    resultListener = listener;
+  }
+
+  void setIndexComplete(boolean isComplete) {
+    isIndexComplete = isComplete;
+    publisher.refreshView();
+  }
+
+  private final class ResultReceiver implements CutResultReceiver {
+    @Override
+    public void onCutResult(CutResult result) {
+      views.applyResult(result);
+      resultListener.accept(result);
+    }
+
+    @Override
+    public void onViewRefreshed(OrderingView view) {
+      views.refreshView(view);
     }
   }
 }

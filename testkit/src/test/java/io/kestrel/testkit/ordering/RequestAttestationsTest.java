@@ -67,7 +67,7 @@ class RequestAttestationsTest {
             FastSignatureScheme.INSTANCE,
             new SimulationLog(events).createDiagnostics("voter"));
     PeerDirectory directory =
-        new PeerDirectory(getVoterKey(0), harness.chains, harness.ledger, scheduler);
+        new PeerDirectory(getVoterKey(0), harness.chains, harness.views, scheduler);
     return new RequestAttestations(
         new CheckerSelection(
             harness.chains, directory, ReplicaSettings.createDefault(0, List.of()), workers),

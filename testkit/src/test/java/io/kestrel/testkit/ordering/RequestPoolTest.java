@@ -20,7 +20,7 @@ import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.runtime.Workers.Pool;
-import io.kestrel.core.stage.IndexCoverage;
+import io.kestrel.core.stage.CutResult;
 import io.kestrel.core.stage.Refusal;
 import io.kestrel.core.stage.RefusalCode;
 import io.kestrel.core.store.TransferIdIndex;
@@ -93,7 +93,7 @@ class RequestPoolTest {
   private final List<RequestBundle> sentBundles = new ArrayList<>();
   private final RequestPool pool = createPool();
   private @Nullable PublicKey leader;
-  private boolean isIndexComplete = true;
+
   private long transferCount;
 
   /** When a batch with the same ID executes, relative to the look-up of a request. */
@@ -217,9 +217,9 @@ class RequestPoolTest {
   @Test
   void proposesNoForgedExpiredOrPartlyCheckedRequest() {
     Answer forged = submit(forgeRequest(BANK, 1));
-    isIndexComplete = false;
+    harness.setIndexComplete(false);
     receiveFromPeer(createRequest(BANK, 1));
-    isIndexComplete = true;
+    harness.setIndexComplete(true);
     Request valid = createRequest(BANK, 1);
     submit(valid);
     assertThat(selectRequests()).isEmpty();
@@ -512,32 +512,30 @@ class RequestPoolTest {
             signing.scheme(),
             new SimulationLog(events).createDiagnostics("pool"));
     PeerDirectory directory =
-        new PeerDirectory(getVoterKey(0), harness.chains, harness.ledger, scheduler);
+        new PeerDirectory(getVoterKey(0), harness.chains, harness.views, scheduler);
     ReplicaSettings settings = ReplicaSettings.createDefault(0, List.of());
-    IndexCoverage coverage = new Coverage();
+
     RequestPool created =
         new RequestPool(
             getVoterKey(0),
             new RequestChecker<>(signing, new LocalIndex(), harness.storage.entries(), environment),
             harness.chains,
-            harness.executor,
-            new AdmissionPolicy(0, harness.ledger, scheduler),
+            harness.views,
+            new AdmissionPolicy(0, harness.views, scheduler),
             new WriteAvailability(
-                harness.ledger,
+                harness.views,
                 harness.chains,
                 harness.executor,
                 directory,
-                coverage,
                 new ClusterCoverage(
                     harness.chains,
                     directory,
-                    coverage::areAllBanksComplete,
-                    coverage::getFirstSkippedPosition,
+                    () -> harness.views.getCoverage().areAllBanksComplete(),
+                    () -> harness.views.getCoverage().getFirstSkippedPosition(),
                     environment),
                 () -> 0,
                 settings,
                 scheduler),
-            coverage,
             new RequestRouter(
                 directory,
                 () -> leader,
@@ -552,7 +550,13 @@ class RequestPoolTest {
             settings,
             environment);
     harness.chains.addListener(created);
-    harness.executor.addListener(created);
+    harness.setResultListener(
+        result -> {
+          switch (result) {
+            case CutResult.Executed executed -> created.onCutExecuted(executed);
+            case CutResult.Restored _ -> created.onRestored();
+          }
+        });
     return created;
   }
 
@@ -561,7 +565,7 @@ class RequestPoolTest {
     RegionClocks regionClocks =
         new RegionClocks(
             harness.chains,
-            harness.executor.getLedger(),
+            harness.views,
             directory,
             clock,
             new PeerClockBounds(harness.chains, directory, new RecordingNetwork(), scheduler),
@@ -597,38 +601,6 @@ class RequestPoolTest {
         BooleanSupplier isNeeded,
         Runnable onFinished) {
       throw new AssertionError("the index has a gap");
-    }
-  }
-
-  private final class Coverage implements IndexCoverage {
-    @Override
-    public boolean isOwnClusterComplete() {
-      return isIndexComplete;
-    }
-
-    @Override
-    public boolean isComplete(int bankId) {
-      return isIndexComplete;
-    }
-
-    @Override
-    public boolean areAllBanksComplete() {
-      return isOwnClusterComplete();
-    }
-
-    @Override
-    public long getFirstSkippedPosition() {
-      return isIndexComplete ? Long.MAX_VALUE : 0;
-    }
-
-    @Override
-    public boolean isCompleteAfter(long position) {
-      return isIndexComplete;
-    }
-
-    @Override
-    public boolean maySkipDuplicateCheck() {
-      return false;
     }
   }
 

@@ -34,7 +34,8 @@ class SkippedIdsTest {
 
   @Test
   void indexIsIncompleteUntilTheRecoveredPrefixIsRestored() {
-    assertThat(createIndexer(createHarness(createRecoveredGenesis())).isComplete(0)).isFalse();
+    assertThat(createIndexer(createHarness(createRecoveredGenesis())).isOwnClusterComplete())
+        .isFalse();
   }
 
   @Test
@@ -100,11 +101,6 @@ class SkippedIdsTest {
   }
 
   private HistoryIndexer createIndexer(ChainHarness harness, Ledger ledger) {
-    return new HistoryIndexer(
-        harness.storage,
-        ledger,
-        harness.chains,
-        genesis.getConfigurations().getFirst().voters().getFirst().getIdentityKey(),
-        new UnusedWorkers());
+    return new HistoryIndexer(harness.storage, ledger, harness.chains, new UnusedWorkers());
   }
 }

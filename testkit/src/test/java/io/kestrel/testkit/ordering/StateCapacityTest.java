@@ -26,7 +26,7 @@ class StateCapacityTest {
         new Ledger(ChainHarness.createGenesis(1), FastSignatureScheme.INSTANCE, (_, _, _) -> {});
     StateCapacity capacity =
         new StateCapacity(
-            ledger,
+            ledger::createView,
             new SimulatedProcess(new EventQueue(), new SplittableRandom(1), _ -> {}),
             /* maxHeapBytes= */ 0);
     Operation addKey =
@@ -46,8 +46,9 @@ class StateCapacityTest {
         new Ledger(ChainHarness.createGenesis(1), FastSignatureScheme.INSTANCE, (_, _, _) -> {});
     SimulatedProcess process =
         new SimulatedProcess(new EventQueue(), new SplittableRandom(1), _ -> {});
-    StateCapacity small = new StateCapacity(ledger, process, /* maxHeapBytes= */ 0);
-    StateCapacity large = new StateCapacity(ledger, process, /* maxHeapBytes= */ 8L << 30);
+    StateCapacity small = new StateCapacity(ledger::createView, process, /* maxHeapBytes= */ 0);
+    StateCapacity large =
+        new StateCapacity(ledger::createView, process, /* maxHeapBytes= */ 8L << 30);
 
     assertThat(small.acceptsBatchLimit(createPayload(large, 7))).isTrue();
     assertThat(small.acceptsBatchLimit(createPayload(large, 8))).isFalse();

@@ -258,7 +258,11 @@ class CertifiedRunTest extends MembershipScenario {
     Replica successor = successors.getFirst().getReplica();
     runUntil("the retirement", () -> successor.getLedger().getTopology().networkEpoch() > 0);
 
-    assertThat(successor.getStateSync().getIndexCoverage().isComplete(original.getBankId()))
+    assertThat(
+            successor
+                .getStateSync()
+                .getIndexCoverage()
+                .isComplete(successor.getLedger().findBank(original.getBankId())))
         .isTrue();
     successors.forEach(voter -> assertIndexed(voter, original));
     assertRetryKeepsPosition(original);
@@ -301,7 +305,7 @@ class CertifiedRunTest extends MembershipScenario {
   private void waitUntilIdsAreKnown(SimulatedReplica replica) {
     runUntil(
         "every ID is known",
-        replica.getReplica().getStateSync().getIndexCoverage()::areAllBanksComplete);
+        () -> replica.getReplica().getStateSync().getIndexCoverage().areAllBanksComplete());
   }
 
   private void assertFindsEveryId(SimulatedReplica replica) {

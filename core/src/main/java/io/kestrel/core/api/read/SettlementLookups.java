@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** Answers a {@link SettlementQuery} from the ID index, which has the keys of all regions. */
@@ -35,7 +36,7 @@ public record SettlementLookups(
     Ledger ledger,
     EntryStore store,
     TransferIdIndex index,
-    IndexCoverage coverage,
+    Supplier<IndexCoverage> coverage,
     StatementReads statements,
     ReadSteps steps) {
   public void findSettlement(Call call, Permissions permissions) {
@@ -101,7 +102,7 @@ public record SettlementLookups(
       }
       findPosition(
           TransferKey.createReservationEndKey(namedPosition),
-          coverage.isCompleteAfter(namedPosition),
+          coverage.get().isCompleteAfter(namedPosition),
           position -> reply(isInPrefix(position) ? position : Entry.NO_POSITION));
     }
 
@@ -132,7 +133,8 @@ public record SettlementLookups(
       int returnIndex = minCount + Math.min(minCount, (maxCount - minCount) / 2);
       findPosition(
           TransferKey.createReturnKey(bankId, namedPosition, returnIndex),
-          coverage.isCompleteAfter(namedPosition) || coverage.isComplete(bankId),
+          coverage.get().isCompleteAfter(namedPosition)
+              || coverage.get().isComplete(ledger.findBank(bankId)),
           position -> {
             if (isInPrefix(position)) {
               searchReturns(bankId, returnIndex + 1, maxCount, position);
@@ -153,7 +155,7 @@ public record SettlementLookups(
               : Entry.NO_POSITION;
       findPosition(
           TransferKey.create(terms.submitterBankId(), terms.id()),
-          coverage.isComplete(terms.submitterBankId()),
+          coverage.get().isComplete(ledger.findBank(terms.submitterBankId())),
           position -> {
             if (TransferIdIndex.isAbsent(position)) {
               reply(absentAnswer);
@@ -227,7 +229,9 @@ public record SettlementLookups(
     private void findPrefixPositions(List<TransferKey> keys, Consumer<long[]> onFound) {
       findPositions(
           keys,
-          keys.stream().map(key -> coverage.isComplete(key.bankId())).toList(),
+          keys.stream()
+              .map(key -> coverage.get().isComplete(ledger.findBank(key.bankId())))
+              .toList(),
           positions ->
               onFound.accept(
                   LongStream.of(positions)
@@ -256,7 +260,7 @@ public record SettlementLookups(
 
     private void findPositions(
         List<TransferKey> keys, List<Boolean> absenceCertainties, Consumer<long[]> onFound) {
-      requireIndexed(coverage.isOwnClusterComplete());
+      requireIndexed(coverage.get().isOwnClusterComplete());
       Consumer<long[]> finish =
           positions -> {
             for (int keyIndex = 0; keyIndex < positions.length; keyIndex++) {

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Finds transfers by ID, and signs that the others are not recorded.
@@ -46,7 +47,7 @@ public final class TransferLookups {
   private final Ledger ledger;
   private final RequestPool pool;
   private final TransferIdIndex index;
-  private final IndexCoverage coverage;
+  private final Supplier<IndexCoverage> coverage;
   private final StatementSigner signer;
   private final ReadSteps steps;
 
@@ -55,7 +56,7 @@ public final class TransferLookups {
       Ledger ledger,
       RequestPool pool,
       TransferIdIndex index,
-      IndexCoverage coverage,
+      Supplier<IndexCoverage> coverage,
       StatementSigner signer,
       ReadSteps steps) {
     this.state = state;
@@ -177,7 +178,7 @@ public final class TransferLookups {
     if (wrongRegion != null) {
       throw new CallException(wrongRegion);
     }
-    if (!coverage.isComplete(bankId)) {
+    if (!coverage.get().isComplete(ledger.findBank(bankId))) {
       throw new CallException(
           ErrorCode.CATCHING_UP,
           "this replica is still indexing the transfer IDs of bankId=%d; use another replica"

@@ -20,6 +20,7 @@ import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.stage.ExecutionPoint;
+import io.kestrel.core.stage.HistoryStatus;
 import io.kestrel.core.stage.IndexCoverage;
 import io.kestrel.core.store.EpochKeys;
 import io.kestrel.core.store.RangeSet;
@@ -164,7 +165,7 @@ public final class StateSync implements ExecutionListener {
         new SigningContext(environment.signatureScheme(), genesis.getNetworkId());
     long bytesPerSecond = settings.backfillBytesPerSecond();
 
-    indexer = new HistoryIndexer(storage, ledger, chains, identityKey, workers);
+    indexer = new HistoryIndexer(storage, ledger, chains, workers);
     schedule = new SnapshotSchedule(genesis.getSnapshotInterval(), ledger, settings.clusterId());
     archive = new SnapshotArchive(storage.snapshots(), executor, scheduler, workers);
     writer = new SnapshotWriter(storage, ledger, executor, schedule, archive, indexer, environment);
@@ -209,7 +210,7 @@ public final class StateSync implements ExecutionListener {
             additionCollector,
             storedHistory,
             archiveSync,
-            indexer,
+            indexer::getCoverage,
             directory,
             bytesPerSecond,
             environment);
@@ -346,7 +347,7 @@ public final class StateSync implements ExecutionListener {
   }
 
   public IndexCoverage getIndexCoverage() {
-    return indexer;
+    return indexer.getCoverage();
   }
 
   /** Returns whether this replica has left, and its successors have confirmed its history. */
@@ -383,25 +384,32 @@ public final class StateSync implements ExecutionListener {
   /** See {@link NewHomePoll#pollVoters}. */
   public void pollNewHome(int clusterId, Consumer<Boolean> onResult) {
     NewHomePoll.pollVoters(
-        ledger.getConfiguration(clusterId), identityKey, indexer, client, onResult);
+        ledger.getConfiguration(clusterId), identityKey, indexer.getCoverage(), client, onResult);
   }
 
-  /** See {@link CatchUp#isInstallationPending}. */
-  public boolean isSnapshotInstallationPending() {
-    return catchUp.isInstallationPending();
+  /** Returns what membership and the leader need to know of the history. */
+  public HistoryStatus getHistoryStatus() {
+    long unindexedEntryCount = indexer.countUnindexedEntries();
+    return new HistoryStatus(
+        entryBackfill.getMissingPositions().countPositions(),
+        unindexedEntryCount,
+        indexer.areAllBanksComplete(),
+        holdsWholeHistory() && unindexedEntryCount == 0,
+        isHandoverComplete(),
+        catchUp.isInstallationPending(),
+        findRunCertification());
   }
 
   public SyncStatus getStatus() {
-    long missingEntryCount = entryBackfill.getMissingPositions().countPositions();
-    long unindexedEntryCount = indexer.countUnindexedEntries();
+    HistoryStatus history = getHistoryStatus();
     return new SyncStatus(
         schedule.getSequence(),
         catchUp.isFetchingSnapshot(),
-        missingEntryCount,
-        unindexedEntryCount,
-        indexer.areAllBanksComplete(),
+        history.missingEntryCount(),
+        history.unindexedEntryCount(),
+        history.knowsAllIds(),
         entryBackfill.getFetchedBytes(),
-        holdsWholeHistory() && unindexedEntryCount == 0,
+        history.historyComplete(),
         archiveSync.countUnverifiedDiskEntries(),
         archiveSync.getStatus());
   }

@@ -65,7 +65,7 @@ final class SyncServer {
   private final AdditionCollector additions;
   private final StoredHistory storedHistory;
   private final ArchiveSync archiveSync;
-  private final IndexCoverage coverage;
+  private final Supplier<IndexCoverage> coverage;
   private final PeerDirectory directory;
   private final ResponseQueue memberResponses;
 
@@ -86,7 +86,7 @@ final class SyncServer {
       AdditionCollector additions,
       StoredHistory storedHistory,
       ArchiveSync archiveSync,
-      IndexCoverage coverage,
+      Supplier<IndexCoverage> coverage,
       PeerDirectory directory,
       long bytesPerSecond,
       Environment environment) {
@@ -216,7 +216,7 @@ final class SyncServer {
         yield () -> response;
       }
       case SyncRequest.GetIdCoverage _ -> {
-        SyncResponse response = NewHomePoll.createAnswer(coverage);
+        SyncResponse response = NewHomePoll.createAnswer(coverage.get());
         yield () -> response;
       }
       case SyncRequest.ConfirmRetired(int clusterId) -> {

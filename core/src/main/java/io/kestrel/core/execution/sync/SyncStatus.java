@@ -1,7 +1,6 @@
 package io.kestrel.core.execution.sync;
 
 import io.kestrel.core.archive.ArchiveStatus;
-import io.kestrel.core.membership.HistoryStatus;
 
 /**
  * How much of the ledger a replica holds.
@@ -24,8 +23,7 @@ public record SyncStatus(
     long backfilledBytes,
     boolean historyComplete,
     long unverifiedEntryCount,
-    ArchiveStatus archive)
-    implements HistoryStatus {
+    ArchiveStatus archive) {
   public SyncStatus withIncompleteHistory() {
     return new SyncStatus(
         snapshotSequence,

@@ -16,9 +16,7 @@ import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.ledger.Bank;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.command.IdRun;
-import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.Entry;
-import io.kestrel.protocol.membership.Voter;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.ArrayList;
@@ -34,7 +32,7 @@ import java.util.stream.Stream;
  * checks it can answer. One path serves a restart, a backfill, damage and an upgrade. Used on the
  * replica thread; reads run on workers.
  */
-public final class HistoryIndexer implements IndexCoverage {
+public final class HistoryIndexer {
   /** One task reads entries while the other writes a run. */
   private static final int MAX_TASK_COUNT = 2;
 
@@ -45,7 +43,6 @@ public final class HistoryIndexer implements IndexCoverage {
   private final IdStore store;
   private final Ledger ledger;
   private final ChainStore chains;
-  private final PublicKey identityKey;
   private final Workers workers;
   private final RangeSet runningPositions = new RangeSet();
 
@@ -67,17 +64,11 @@ public final class HistoryIndexer implements IndexCoverage {
   /** Guarded by this object's monitor, as are the changes of {@link #isInvalid}. */
   private int runningQuarantineCount;
 
-  public HistoryIndexer(
-      ReplicaStorage storage,
-      Ledger ledger,
-      ChainStore chains,
-      PublicKey identityKey,
-      Workers workers) {
+  public HistoryIndexer(ReplicaStorage storage, Ledger ledger, ChainStore chains, Workers workers) {
     this.entries = storage.entries();
     this.store = storage.idIndex();
     this.ledger = ledger;
     this.chains = chains;
-    this.identityKey = identityKey;
     this.workers = workers;
   }
 
@@ -103,61 +94,27 @@ public final class HistoryIndexer implements IndexCoverage {
     store.expectLookups(bankId);
   }
 
-  @Override
   public boolean isOwnClusterComplete() {
     return !isInvalid
         && !ledger.lacksRecoveredPrefix()
         && skippedIds.positions().containsAll(store.getGaps());
   }
 
-  @Override
-  public boolean isComplete(int bankId) {
-    Bank bank = ledger.findBank(bankId);
-    // The skipped IDs are only those of the own chain.
-    return isOwnClusterComplete()
-        && (skippedIds.positions().isEmpty()
-            || (bank != null
-                && bank.homeClusterId() == chains.getOwnClusterId()
-                && !skippedIds.precedesMove(bank.movedPosition())));
+  public IndexCoverage getCoverage() {
+    RangeSet skipped = skippedIds.positions();
+    List<PositionRange> ranges = skipped.listRanges();
+    return new IndexCoverage(
+        chains.getOwnClusterId(),
+        isOwnClusterComplete(),
+        areAllBanksComplete(),
+        !isInvalid && skipped.containsAll(store.getUnindexedPositions()),
+        ranges.isEmpty()
+            ? null
+            : new PositionRange(ranges.getFirst().start(), ranges.getLast().end()));
   }
 
-  @Override
   public boolean areAllBanksComplete() {
     return isOwnClusterComplete() && !hasMoveAfterSkippedIds();
-  }
-
-  @Override
-  public long getFirstSkippedPosition() {
-    List<PositionRange> ranges = skippedIds.positions().listRanges();
-    if (!isOwnClusterComplete()) {
-      return 0;
-    }
-    return ranges.isEmpty() ? Long.MAX_VALUE : ranges.getFirst().start();
-  }
-
-  @Override
-  public boolean isCompleteAfter(long position) {
-    return isOwnClusterComplete()
-        && !skippedIds.positions().overlapsRange(new PositionRange(position + 1, Long.MAX_VALUE));
-  }
-
-  @Override
-  public boolean hasAllIdsLocally() {
-    return !isInvalid && skippedIds.positions().containsAll(store.getUnindexedPositions());
-  }
-
-  /**
-   * Reads the configuration of the height that is being voted on, and not the ledger state: the
-   * bound of f voters that skip the check holds for each configuration's own flags.
-   */
-  @Override
-  public boolean maySkipDuplicateCheck() {
-    Chain chain = chains.findOwnChain();
-    if (chain == null) {
-      return false;
-    }
-    Voter voter = chain.getConfiguration().findVoter(identityKey);
-    return voter != null && !voter.complete();
   }
 
   public long countUnindexedEntries() {
