@@ -19,8 +19,12 @@ L(e) is the last cut of e. A region *holds* a cut if f + 1 of its replicas have 
   Its voters check exactly that, and cast no acceptance votes. They enter e once they have executed L(e − 1), as an acceptor's do.
 - **O5.** An acceptor's header has an import for every other region, and follows the import rule as today. Its voters lock or vote only once all covered batches are on disk or executed:
   those of non-acceptors too, with payloads, and with the certificate of each batch that ends an epoch. An attestation of a header's hash replaces none of that.
+  For progress, an acceptor also imports any chain that no cut has covered for a heartbeat. A non-acceptor cannot complain, so only that replaces a coordinator that omits it.
 - **O6.** Every region logs, executes, flushes, takes snapshots and issues receipts as today. Before it installs a snapshot, it executes and flushes the cuts that it holds, whatever its role is by then.
 - **O7.** The first header of a network epoch takes nothing from its parent's merge fields. After a promotion, the parent's imports count as 0.
+  A cut of e + 1 can therefore cover less than L(e). Execution continues each chain from its **executed height**, never from the parent cut's imports.
+- **O8.** In either role, a voter prepares a batch with requests only if its executed day is at or after the batch's day. For differing clocks, it is enough that an own batch of that day,
+  at most 10 s older than this one, had executed 2 s earlier. A network without a recorded day is exempt. A voter that is behind waits. This replaces `importsCurrentDay`.
 
 ### Changing the acceptors
 
@@ -28,20 +32,23 @@ L(e) is the last cut of e. A region *holds* a cut if f + 1 of its replicas have 
   `set_acceptors` names the current network epoch and the whole new set. `retire_region` removes its region. `add_region` states the role that its region has from its activation.
   One command may combine the first two, which replaces a lost acceptor in one step.
 - **C2.** Execution fails a command after which no acceptor would remain, or that names a region that is not active, another network epoch, or the current set.
-  A pending region does not count as remaining.
+  A pending region does not count as remaining. One function derives a command's resulting set from all its operations, for C2 to C4.
 - **C3.** A voter prepares a command with `set_acceptors` or `retire_region` only if every earlier command of the network has executed, and a majority of the resulting acceptors is live.
   The command names one sequence number. An activation that races it adds one live region, which leaves a live majority.
 - **C4.** For `set_acceptors`, each voter also takes its ledger size when it first sees the command. It prepares it once every promoted region, and a majority of the resulting set,
   have *confirmed* that size. A region confirms a size if f + 1 of its current voters state at the same time that all entries and configuration proofs below it are flushed or archived, without a gap.
   That is today's `ConfirmStored`. A retirement keeps its weaker check, since the lost region may have had the only copy. An added region is complete at its activation already.
+  The poll takes a flush and round trips between regions, so all voters get the command before it is proposed, and their wait does not count against the leader.
 
 ### The bound on losses
 
 - **D1.** A set of destroyed regions is *within the bound of e* if a majority of e is outside it. With 2k + 1 acceptors, that is any k of them and all other regions. With 2k, it is k − 1.
-  The set is cumulative, and includes each retired region whose disks are gone.
+  The set is cumulative. It includes a retired region whose disks were gone before their release (D5), and no released one.
 - **D2.** Network epoch e is *renewed* once a majority of e has confirmed the ledger size after L(e − 1). The genesis is renewed.
-- **D3.** The losses must be within the bound of **every** network epoch from the newest renewed one to the newest one. An operator cannot see when a change commits, so the new bound applies from its submission.
-- **D4.** The command reports success only after the renewal. So does `status --wait`, and only then does a retired region report that its disks can be wiped. A demoted region keeps its data like any other.
+- **D3.** The losses must be within the bound of **every** network epoch from the newest renewed one to the newest one. An operator cannot see when a change commits, so the new bound applies from its submission,
+  unless it then fails, expires or is cancelled. That includes the whole time for which an added acceptor is pending.
+- **D4.** The command reports success only after the renewal. So does `status --wait`. A demoted region keeps its data like any other.
+- **D5.** A retired region's disks are *released* once a majority of **one** later network epoch has confirmed the ledger size after the retirement.
 
 ## The argument
 
@@ -50,7 +57,7 @@ batches of one height, or forge receipts. It assumes nothing about delays or clo
 
 **One order.** Within e, O1 to O3 make the acceptors' headers a run of today's protocol among A(e): no field of theirs depends on a non-acceptor's merge fields.
 The four steps of [the proof](../docs/protocol.md#why-two-replicas-cannot-disagree) hold with majorities of e, and so does their extension to votes.
-A cut's parent comes from an acceptor's header, which imports that parent. By O5 the cut therefore covers all that its parent covers. A non-acceptor's chain is only data that cuts cover.
+A cut's parent comes from an acceptor's header, which imports that parent. By O5 the cut therefore covers all that its parent covers, unless that is L(e − 1), for which O7 applies. A non-acceptor's chain is only data that cuts cover.
 
 The committed cuts of e form a line, so exactly one is the first to execute a change. That cut determines A(e + 1), whichever competing changes other terms proposed.
 No header of e + 1 is certified before a correct voter has executed L(e), and every cut of e + 1 descends from it by O7. Old acceptors may go on committing cuts in e, but those are void everywhere.
@@ -65,12 +72,15 @@ the execution of an own batch that was made after the read began. The cut that c
 2. No region stops holding a cut. The steps that drop data are those of [today's table](../docs/durability.md#why-saved-data-survives), and O6 makes them independent of the role.
 3. If c ≥ r, the bound of c applies by D3. A majority of c survives, and intersects the holders.
 4. If c < r, a majority of r has confirmed a size that includes C, by D2. The bound of r applies, so one of them survives.
+5. If a holder was released, a majority of a later network epoch n has confirmed a size that includes C, by D5. If n ≥ r, the bound of n applies, and otherwise step 4 does.
+   A holder in that majority which is released too leads to a later n.
 
 **The survivors continue.** Take a network epoch e from r on. If a surviving region has entered e + 1, its voters' locks were synced after their log or snapshot proved L(e), so the others can fetch that proof or install the snapshot.
-If none has, the surviving majority of e is still in e. Its next term commits a descendant of every committed cut, L(e) included. The proof of each held cut's commit then reaches its holder as today.
+The same holds if a region retired at L(e) was released, since a survivor has then flushed L(e), or if a retired survivor has executed it.
+Otherwise the surviving majority of e is still in e. Its next term commits a descendant of every committed cut, L(e) included. The proof of each held cut's commit then reaches its holder as today.
 A majority of the newest network epoch survives, so commits resume.
 
-**What C4 adds.** The four steps do not use it. It limits the damage if operators break D3, as by switching off the old acceptors at once: all cuts up to the confirmed size are
+**What C4 adds.** These steps do not use it. It limits the damage if operators break D3, as by switching off the old acceptors at once: all cuts up to the confirmed size are
 already held by a majority of the new set. Only those between that size and L(e) are exposed. It also keeps the time until the renewal short.
 
 ## Holes in the first design, and their repairs
@@ -91,15 +101,14 @@ These came from reading the code, and no model has them:
 | | hole | repair |
 | --- | --- | --- |
 | 6 | `retire_region` keeps the topology non-empty through its successor, which may be a non-acceptor. | C2. |
-| 7 | A non-acceptor's voters may hold acceptors' headers of the new day that the coordinator lacks. Without imports, a cut of the old day can then order a transfer dated on the new one. | They check **executed** headers, since every cut that can order the batch follows those. A batch with requests needs an executed day at or after its own. The exception for differing clocks uses the acceptors' headers that the voter had executed 2 s earlier. A voter that is behind waits. |
+| 7 | A non-acceptor's voters may hold acceptors' headers of the new day that the coordinator lacks. Without imports, a cut of the old day can then order a transfer dated on the new one. | O8. Every cut that can order the batch follows the executed one, and the day never decreases, whoever the acceptors are. |
 | 8 | The retirement's check takes a newly accepted cut as the sign of life. A region that is to be promoted accepts none. | For a non-acceptor, use C4's confirmation and `isLive`. |
 | 9 | `TermHistory` drops terms by the lowest `acceptedCut` of all chains, and O4 freezes that. With acceptors alone, it could drop a term that a demoted holder still needs to execute its cuts. | Take the lowest over the acceptors, and over every chain whose last executed header is of an earlier network epoch. |
 | 10 | A removed voter's disk is released if any other region stores the prefix in full. That may be a non-acceptor, of which all may be lost. | Only an acceptor is such a witness. |
 | 11 | Routes and timers read the current term from the own chain's tip, which O4 fixes at 0. | In a non-acceptor, read the tip of the acceptor with the latest accepted cut. |
-| 12 | A retired replica's ledger ends, so it misses later changes of roles. `RemainingClusters` only subtracts retired regions, which can leave a set that is no network epoch's acceptors, or an empty one. | It learns a later network epoch's whole set from f + 1 voters of a remaining region, and counts a majority of that set. |
-
-One case stays open. If the acceptors change within a round trip of midnight, a batch that passed the day's check against A(e) can be ordered by a cut whose day comes from older headers of A(e + 1).
-Its transfers then belong to the day before their time. A retirement has the same effect today. No order or balance depends on it.
+| 12 | A retired replica's ledger ends, so it misses later changes of roles. `RemainingClusters` only subtracts retired regions, which can leave a set that is no network epoch's acceptors, or an empty one. | It learns a later network epoch's whole set from f + 1 voters of a remaining region, and counts a majority of that set (D5). |
+| 13 | `SnapshotSchedule` detects a region's return by a change of its imports. A non-acceptor has none, so it would get no snapshot and execute all that it missed. | Any executed batch of a non-acceptor counts as its progress. Its heartbeat must stay well below the 2 s that this and `Chain.isReturning` take for an absence. |
+| 14 | The network time, the day and all expiries follow the acceptors' clocks alone, and never decrease. With one acceptor, one wrong clock moves them for good. A change can also make a fast minority the majority. | None in the protocol. The manual's "three or more regions" becomes "three or more acceptors", and the command shows each resulting acceptor's clock lead. |
 
 ## The models
 
@@ -111,20 +120,21 @@ That covers every allowed loss at every moment, and saves the factor of their su
 
 | rule | mutations that are caught |
 | --- | --- |
-| O1 | `OLD_MAJORITY_SIZE`, `DEMOTED_REGION_COMMITS`, `NEXT_ACCEPTORS_COMMIT_CHANGE` |
+| O1 | `HALF_IS_MAJORITY`, `OLD_ACCEPTORS_COMMIT`, `OLD_MAJORITY_SIZE`, `DEMOTED_REGION_COMMITS`, `NEXT_ACCEPTORS_COMMIT_CHANGE` |
 | O2 | `NON_ACCEPTOR_COORDINATES` |
 | O3 | `NON_ACCEPTOR_COMMITS`, `NON_ACCEPTOR_COUNTS_ITSELF`, `NON_ACCEPTOR_JOINS_TERM`, `NON_ACCEPTOR_VOTES`, `PARENT_FROM_NON_ACCEPTOR`, `NON_ACCEPTOR_COUNTED` |
 | O5, O6, O7 | `ACCEPTED_WITHOUT_BATCHES`, `DEMOTED_REGION_DROPS_CUTS`, `PROMOTED_REGION_KEEPS_CUT` |
-| C1 | `CHANGE_WITHOUT_LAST_CUT`, and the four earlier mutations of the network epoch |
+| C1 | `CHANGE_WITHOUT_LAST_CUT`, `LOSING_CHANGE_APPLIED`, and the four earlier mutations of the network epoch |
 | C3 | `LIVE_MAJORITY_OF_OLD_ACCEPTORS`, `PENDING_CHANGE_IGNORED` (hole 5) |
 | C4 | `PROMOTED_WITHOUT_HISTORY`, `ONLY_PROMOTED_REGIONS_POLLED` (hole 2) |
-| D2, D4 | `RENEWED_AT_CHANGE`, `RENEWED_AT_FIRST_COMMIT`, `RENEWED_BEFORE_FLUSH`, `RENEWED_BY_LAST_CUT_ALONE` (hole 1), `RENEWED_BY_ALL_REGIONS`, `RENEWED_BY_OLD_ACCEPTORS`, `RENEWED_FOR_EARLIER_CHANGE` |
+| D2 | `RENEWED_AT_CHANGE`, `RENEWED_AT_ACTIVATION`, `RENEWED_AT_FIRST_COMMIT`, `RENEWED_BEFORE_FLUSH`, `RENEWED_BY_LAST_CUT_ALONE` (hole 1), `RENEWED_BY_ALL_REGIONS`, `RENEWED_BY_OLD_ACCEPTORS`, `RENEWED_FOR_EARLIER_CHANGE` |
 | D3 | `NEW_BOUND_WAITS_FOR_RENEWAL` (hole 3), `CHANGE_ENDS_EARLIER_BOUND` (hole 4) |
+| D5 | `RELEASED_BY_ALL_REGIONS`, `RELEASED_BY_ONE_ACCEPTOR`, `RELEASED_BY_OLD_ACCEPTORS`, `RELEASED_BEFORE_LAST_CUT` |
 
 The mutations of ordering end in two executed cuts that are not on one line, or in a cut that descends from a void one. The typical trace: acceptor 0 proposes cut 1, which counts as committed with a non-acceptor's help.
 Acceptors 1 and 2 then start term 1 without it. `PARENT_FROM_NON_ACCEPTOR` is the exception: it forks nothing, but yields a cut that does not import its parent.
 
-Ten runs with `GOAL` must each reach a state, so that no search passes for lack of behaviour. Among them are a commit after a change of term in both network epochs, a retirement that wins against a proposed change,
+Eleven runs with `GOAL` must each reach a state, so that no search passes for lack of behaviour. Among them are a commit after a change of term in both network epochs, a retirement that wins against a proposed change,
 a void cut that commits after the new acceptors' first, the renewal of a disjoint set, and a cut that the new bound alone would lose.
 
 ### Mutations that first survived
@@ -140,7 +150,7 @@ The unmutated models had no counterexample, since holes 1 to 5 were repaired on 
 
 ### Sizes
 
-The 53 new runs of `models/checks.txt` take 139 CPU-seconds, and at most 189 MB each. All of `bin/check-models` took 535 CPU-seconds, or 5 minutes on two cores of a busy machine.
+Before the review, the 53 new runs of `models/checks.txt` take 139 CPU-seconds, and at most 189 MB each. All of `bin/check-models` took 535 CPU-seconds, or 5 minutes on two cores of a busy machine.
 The earlier runs of `merge.pml` keep their state counts, plus the new initial state. The one with a change of network epoch grew from 255,604 to 255,833.
 
 These ran once. Those that finished found no error; the timeout was 8 minutes.
@@ -167,7 +177,28 @@ These ran once. Those that finished found no error; the timeout was 8 minutes.
 - **Time:** the network time, expiry, deadlines, clock leads and days.
 - **Anything inside a region:** quorums, liars, handovers between voters and read-backs. A confirmation is taken as true. `agreement.pml` and `acceptance.pml` are unchanged.
 - **Contents:** which batches a cut covers, proofs by hash, attestations, archives, `TermHistory` and recoveries. The import rule is assumed for acceptors.
-- **The two models together,** and more than one change in `merge.pml`. `durability.pml` has no pending regions: an added acceptor is a promoted one there.
+- **Snapshots and pruning.** `durability.pml` does not tell a log from flushed entries, so it assumes step 2 of the argument.
+- **The two models together,** and more than one change in `merge.pml`.
+
+## Review
+
+A second, model-run review checked the rules against the code, repeated the 27 mutations of acceptors to see which assertion each violates, and tried 12 of its own.
+It found no fork and no lost cut under the rules. Ten of the 12 were caught. The text above includes these corrections:
+
+| finding | correction |
+| --- | --- |
+| No assertion checked that a promoted region holds the history. `PROMOTED_WITHOUT_HISTORY` failed only because it also removed the majority's poll. | An assertion of its own, and the mutation removes that one condition. |
+| No assertion checked that the new acceptors are those of the change that won. | An assertion, and `LOSING_CHANGE_APPLIED`. |
+| The model wiped no disk. D4 released disks at the renewal and the checklist earlier, while D1 counted them as losses, so a release could itself break D3. | D5, step 5, and `RELEASES`. |
+| The model polled an added acceptor like a promoted one. An activation has no poll, and can share a cut with another change. | `ACTIVATIONS`. |
+| The model retired one region per command. The other acceptors then always hold enough copies, so `RELEASED_BEFORE_LAST_CUT` survived. | With `RELEASES`, a command retires any number. |
+| "A cut covers all that its parent covers" is false at the start of a network epoch: no voter checks it, and after a promotion a lying leader can lower imports. Ranges taken from the parent would execute batches twice. | O7 states what `CutExecutor` does already. |
+| The day had one rule per role, and was wrong if the acceptors changed at midnight. | O8 for both roles. It defers requests by one more commit at midnight, which is not measured. Acceptors should make a batch as soon as their day changes. |
+| The checklist missed the snapshot for a returning region, and the clocks. | Holes 13 and 14. |
+
+Two choices stay. A header without imports is safe, since reads, duplicate marks, deadlines and now the day depend on executed state alone.
+Roles in command entries suffice, since no client counts regions. C4 could be left to the replica that receives the command, as a retirement's poll is,
+but one liar could then promote a region that lacks the history.
 
 ## What the code must change
 
@@ -195,11 +226,12 @@ The last three move from `MergeRules`, and range over the acceptors alone. Searc
 | time, expiry | `CutExecutor.advanceNetworkTime`, `listExecutedTimesMillis`; `DayHistory.selectMajorityTime` † | Gets only the times of the acceptors of the cut's network epoch. The expiry of commands and reservations follows. |
 | | `ClockLeads.isImportedByMajority` † | Counts acceptors as importers. Every chain keeps its lead. |
 | | `MajorityClock.computeMaxTimeMillis`, `findImportedHeight`; `RegionClocks.listForeignChains` | Bounds only acceptors' clocks. `DeadlineGate` follows. |
-| | `ImportRules.importsCurrentDay` † ‡, from `BatchBuilder` and `ProposalValidator` | In an acceptor, counts the acceptors among its imports. Otherwise hole 7. |
+| | `ImportRules.importsCurrentDay`, from `BatchBuilder` and `ProposalValidator` | O8 replaces it. |
 | | `BackupCommand.estimateTimeMillis` | Uses the acceptors' times. |
 | durability | `StoredHistory.confirmDepartures`, `isDepartureSize` | Also covers the start of the newest network epoch, for D4. |
+| | `StateSync.onBatchExecuted`, `SnapshotSchedule.recordNewImports` | Hole 13. |
 | | `HistoryRules.raiseDroppedSizes`, `OtherRegionsPoll.pollPrefix` | **Unchanged:** every active region must hold a prefix before one drops it, so any can be promoted. |
-| disks | `HistoryHandover.countConfirmations` †, `listSuccessorIds`; `RemainingClusters.listClusterIds` | A retired region of either role waits for a majority of the acceptors of one later network epoch (hole 12). A removed voter still asks its own region. |
+| disks | `HistoryHandover.countConfirmations` †, `listSuccessorIds`; `RemainingClusters.listClusterIds` | A retired region of either role waits for a majority of the acceptors of one later network epoch (D5, hole 12). A removed voter still asks its own region. |
 | | `HistoryHandover.streamPrefixWitnesses`, `DepartureCheck.pollFullRegions` | Hole 10. |
 | retirement | `LivenessCheck.findRetirementRefusal`, `startRetirementCheck`, `listRetiredIds`; `OperatorCommands.awaitRetirementCheck`, `awaitOrdering` | C3 on the command's resulting set, for both operations. Hole 8. |
 | | `RetirementPoll.confirmHistory` | Asks for a remaining acceptor. C4 and D4 use the same poll with a majority. |

@@ -7,6 +7,7 @@
  *
  * A destroyed region takes no further step, which the model allows any region. So destruction needs
  * no step either: a cut can be lost exactly if the bound on losses allows destroying all its holders.
+ * Wiping released disks is a step, since the bound does not count that as a loss.
  */
 
 #include "regions.h"
@@ -29,6 +30,12 @@
 #ifndef DOWN_REGIONS
 #define DOWN_REGIONS 0              /* these fail at any time before the first command */
 #endif
+#ifndef ACTIVATIONS
+#define ACTIVATIONS 0               /* 1: add_region may add an acceptor, without any poll */
+#endif
+#ifndef RELEASES
+#define RELEASES 0                  /* 1: a retired region never returns, and its disks are wiped once released */
+#endif
 
 #define NO_MUTATION                     0
 #define NON_ACCEPTOR_COUNTED            1
@@ -47,6 +54,11 @@
 #define NEW_BOUND_WAITS_FOR_RENEWAL     14
 #define LIVE_MAJORITY_OF_OLD_ACCEPTORS  15
 #define PENDING_CHANGE_IGNORED          16
+#define RELEASED_BY_ALL_REGIONS         17
+#define RELEASED_BY_ONE_ACCEPTOR        18
+#define RELEASED_BY_OLD_ACCEPTORS       19
+#define RELEASED_BEFORE_LAST_CUT        20
+#define RENEWED_AT_ACTIVATION           21
 #ifndef MUTATION
 #define MUTATION NO_MUTATION
 #endif
@@ -57,6 +69,7 @@
 #define COMMIT_BY_ACCEPTOR_WITH_GAP     3
 #define TWO_CHANGES_RENEWED_TOGETHER    4
 #define DOWN_ACCEPTOR_REPLACED          5
+#define RELEASED_BEFORE_RENEWAL         6
 #ifndef GOAL
 #define GOAL NO_GOAL
 #endif
@@ -75,12 +88,17 @@ byte pendingAcceptors;              /* the result of a certified command that ha
 byte pendingPolledCount;            /* the cuts that were confirmed for that command */
 byte polledCount;                   /* the same, for the command that began the newest epoch */
 byte downRegions;
+byte pendingRetiredRegions;         /* this and the next three stay 0 without RELEASES */
+byte retiredRegions;
+byte retirementEpoch[REGION_COUNT]; /* the first network epoch without the region, or 0 */
+byte wipedRegions;
+bit isActivationPending;
 
 /* Used within one step only, and 0 between steps. */
 byte region, cut, index, regions, confirmations;
 bit isTolerated, isGoalReached;
 
-#define IS_LIVE(r) (!CONTAINS(downRegions, r))
+#define IS_LIVE(r) (!CONTAINS(downRegions | wipedRegions, r))
 #define IS_WITHIN_BOUND(lost, e) HAS_MAJORITY(~(lost), acceptors[e])
 #define OPEN_CUT (committedCount + 1)
 
@@ -109,12 +127,21 @@ inline startNetworkEpoch() {
   polledCount = pendingPolledCount;
   pendingAcceptors = 0;
   pendingPolledCount = 0;
+  for (region : 0 .. REGION_COUNT - 1) {
+    retirementEpoch[region] = retirementEpoch[region] + epoch * CONTAINS(pendingRetiredRegions, region)
+  }
+  retiredRegions = retiredRegions | pendingRetiredRegions;
+  pendingRetiredRegions = 0;
   assert(HAS_MAJORITY(~downRegions, acceptors[epoch]));
+  /* Each region that set_acceptors promotes holds the cuts that were polled. */
+  pollHistory(1, polledCount);
+  assert((acceptors[epoch] & ~acceptors[epoch - 1] & ~confirmations) == 0 || polledCount == 0);
   if
-  :: MUTATION == RENEWED_AT_CHANGE -> renewedEpoch = epoch
+  :: MUTATION == RENEWED_AT_CHANGE || MUTATION == RENEWED_AT_ACTIVATION && isActivationPending -> renewedEpoch = epoch
   :: MUTATION == CHANGE_ENDS_EARLIER_BOUND -> renewedEpoch = epoch - 1
   :: else
-  fi
+  fi;
+  isActivationPending = 0
 }
 
 /* Any region may execute the cut and issue receipts from here on, without holding it. */
@@ -164,10 +191,9 @@ inline orderAcceptorChange() {
   fi;
   pollHistory(1, committedCount);
   if
-  :: HAS_LIVE_MAJORITY(regions) &&
+  :: HAS_LIVE_MAJORITY(regions) && (regions & retiredRegions) == 0 &&
      (MUTATION == PROMOTED_WITHOUT_HISTORY || (regions & ~acceptors[epoch] & ~confirmations) == 0) &&
-     (MUTATION == PROMOTED_WITHOUT_HISTORY && (acceptors[epoch] & ~regions) == 0 ||
-      MUTATION == ONLY_PROMOTED_REGIONS_POLLED || HAS_MAJORITY(confirmations, regions)) ->
+     (MUTATION == ONLY_PROMOTED_REGIONS_POLLED || HAS_MAJORITY(confirmations, regions)) ->
      pendingAcceptors = regions;
      pendingPolledCount = committedCount
   :: else
@@ -181,7 +207,46 @@ inline orderRetirement() {
   if
   :: HAS_LIVE_MAJORITY(regions) ->
      pendingAcceptors = (pendingAcceptors == 0 -> regions : pendingAcceptors & ~(1 << region));
-     pendingPolledCount = 0
+     pendingPolledCount = 0;
+     pendingRetiredRegions = RELEASES << region
+  :: else
+  fi
+}
+
+/* One command may retire several regions, also beside set_acceptors. */
+inline addRetirement() {
+  RELEASES && pendingAcceptors != 0 && CONTAINS(acceptors[epoch], region) &&
+  HAS_LIVE_MAJORITY(pendingAcceptors & ~(1 << region));
+  pendingAcceptors = pendingAcceptors & ~(1 << region);
+  pendingPolledCount = 0;
+  pendingRetiredRegions = pendingRetiredRegions | 1 << region
+}
+
+/* A pending region needs no command to become active, so it may share a cut with any change. */
+inline activateRegion() {
+  ACTIVATIONS && epoch < CHANGE_COUNT && downRegions == (DOWN_REGIONS) && IS_LIVE(region) &&
+  !CONTAINS(acceptors[epoch] | retiredRegions, region);
+  pendingAcceptors = (pendingAcceptors == 0 -> acceptors[epoch] : pendingAcceptors) | 1 << region;
+  pendingPolledCount = 0;
+  isActivationPending = 1
+}
+
+/* HistoryHandover: the acceptors of any network epoch after the retirement confirm the history up to it. */
+inline wipeRegion() {
+  CONTAINS(retiredRegions & ~wipedRegions, region);
+  select (index : retirementEpoch[region] .. epoch);
+  pollHistory(1, startCut[retirementEpoch[region]] - (MUTATION == RELEASED_BEFORE_LAST_CUT));
+  confirmations = confirmations & ~retiredRegions;
+  regions = (MUTATION == RELEASED_BY_ALL_REGIONS -> ALL_REGIONS & ~retiredRegions :
+             acceptors[(MUTATION == RELEASED_BY_OLD_ACCEPTORS -> retirementEpoch[region] - 1 : index)] &
+             (MUTATION == RELEASED_BY_OLD_ACCEPTORS -> ~retiredRegions : ALL_REGIONS));
+  if
+  :: HAS_MAJORITY(confirmations, regions) || MUTATION == RELEASED_BY_ONE_ACCEPTOR && (confirmations & regions) != 0 ->
+     wipedRegions = wipedRegions | 1 << region;
+     for (cut : 1 .. CUT_COUNT) { holders[cut] = holders[cut] & ~(1 << region) }
+     pollHistory(1, startCut[index]);
+     isGoalReached = GOAL == RELEASED_BEFORE_RENEWAL && renewedEpoch < retirementEpoch[region] &&
+                     !HAS_MAJORITY(confirmations, regions)
   :: else
   fi
 }
@@ -249,6 +314,9 @@ init {
              :: else
              fi
           :: orderRetirement()
+          :: addRetirement()
+          :: activateRegion()
+          :: wipeRegion()
           :: else
           fi
        :: commitCut()

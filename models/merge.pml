@@ -72,6 +72,9 @@
 #define NEXT_ACCEPTORS_COMMIT_CHANGE    19
 #define CHANGE_WITHOUT_LAST_CUT         20
 #define PROMOTED_REGION_KEEPS_CUT       21
+#define HALF_IS_MAJORITY                22
+#define OLD_ACCEPTORS_COMMIT            23
+#define LOSING_CHANGE_APPLIED           24
 #ifndef MUTATION
 #define MUTATION NO_MUTATION
 #endif
@@ -87,7 +90,8 @@
 #endif
 
 #define IS_ACCEPTOR(c, epoch) CONTAINS(acceptors[epoch], c)
-#define MAJORITY(regions) MAJORITY_SIZE((MUTATION == OLD_MAJORITY_SIZE -> acceptors[0] : (regions)))
+#define MAJORITY(regions) (MUTATION == HALF_IS_MAJORITY -> (SIZE(regions) + 1) / 2 : \
+                           MAJORITY_SIZE((MUTATION == OLD_MAJORITY_SIZE -> acceptors[0] : (regions))))
 
 /* Terms are numbered through both network epochs, and cuts through all terms; cut 0 is GENESIS. */
 #define EPOCH(t) ((t) / TERM_COUNT)
@@ -154,7 +158,8 @@ inline enterNetworkEpoch() {
      od
   :: else -> goto finishStep
   fi;
-  setAcceptors(1, orderedAcceptors[acceptedCut]);
+  ancestor = (MUTATION == LOSING_CHANGE_APPLIED -> NEXT_ACCEPTORS : orderedAcceptors[acceptedCut]);
+  setAcceptors(1, ancestor);
   term = TERM_COUNT;
   if
   :: MUTATION == PROMOTED_REGION_KEEPS_CUT && !IS_ACCEPTOR(cluster, 0) && TIP(cluster).acceptedCut > acceptedCut ->
@@ -203,7 +208,10 @@ inline requireVotedCuts() {
   }
 }
 
-/* Only an acceptor's header imports the cut that it names, so only that makes the new cut cover its parent. */
+/*
+ * Only an acceptor's header imports the cut that it names, so only that makes the new cut cover its parent.
+ * No header needs to import the previous network epoch's last cut, so a cut may cover less than that parent.
+ */
 inline checkParentIsImported() {
   accepts = acceptedCut == TIP(cluster).acceptedCut || CUT_EPOCH(acceptedCut) < EPOCH(term);
   for (peer : 0 .. REGION_COUNT - 1) {
@@ -280,7 +288,7 @@ inline computeFields() {
 #define COUNTS_VOTES (!ENDS_EPOCH(cut) && !isVoid[cut])
 
 #define COUNTED_REGIONS (MUTATION == NEXT_ACCEPTORS_COMMIT_CHANGE && ENDS_EPOCH(cut) -> \
-                         orderedAcceptors[cut] : acceptors[CUT_EPOCH(cut)])
+                         orderedAcceptors[cut] : acceptors[(MUTATION == OLD_ACCEPTORS_COMMIT -> 0 : CUT_EPOCH(cut))])
 #define IS_COUNTED(p) (CONTAINS(COUNTED_REGIONS, p) || MUTATION == NON_ACCEPTOR_COMMITS || \
                        MUTATION == NON_ACCEPTOR_VOTES || (MUTATION == DEMOTED_REGION_COMMITS && IS_ACCEPTOR(p, 0)))
 
@@ -310,6 +318,7 @@ inline executeCut() {
   :: else -> break
   od;
   assert(ancestor == acceptedCut || ENDS_EPOCH(ancestor));
+  assert(ancestor == acceptedCut || orderedAcceptors[ancestor] == acceptors[1]);
   ancestor = (acceptedCut > executedCut -> acceptedCut : executedCut);
   term = (acceptedCut > executedCut -> executedCut : acceptedCut);
   executedCut = ancestor;
