@@ -388,6 +388,10 @@ public final class Ledger extends LedgerReader {
     return registry.directory.listEntries(firstBankId);
   }
 
+  public List<PublicKey> listAuditors() {
+    return List.copyOf(registry.auditors);
+  }
+
   public boolean isAuditor(PublicKey key) {
     return registry.auditors.contains(key);
   }

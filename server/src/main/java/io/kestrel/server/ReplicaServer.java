@@ -285,16 +285,13 @@ public final class ReplicaServer implements AutoCloseable {
             storage,
             prober,
             hooks.getMergeProtocol());
-    created
-        .getApi()
-        .setStatusDetails(
-            () -> {
-              ReplicaStatus status = created.getStatus();
-              return () ->
-                  Json.format(
-                      Json.createTree(status)
-                          .put("software_version", SoftwareVersion.getVersion()));
-            });
+    created.setStatusDetails(
+        () -> {
+          ReplicaStatus status = created.getStatus();
+          return () ->
+              Json.format(
+                  Json.createTree(status).put("software_version", SoftwareVersion.getVersion()));
+        });
     created.setHostProbe(
         new HostProbe(
             ReplicaMetrics::getCollectorNanos,

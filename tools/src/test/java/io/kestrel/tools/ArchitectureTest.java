@@ -55,6 +55,7 @@ class ArchitectureTest {
           "execution",
           "divergence",
           "health",
+          "apiadapter",
           "api",
           "replica");
 

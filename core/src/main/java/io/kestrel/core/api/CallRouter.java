@@ -26,7 +26,7 @@ import io.kestrel.core.api.session.Permissions;
 import io.kestrel.core.api.submission.Submissions;
 import io.kestrel.core.api.submission.TransferLookups;
 import io.kestrel.ledger.Bank;
-import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.LedgerView;
 import io.kestrel.protocol.api.Acknowledgement;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
@@ -37,7 +37,6 @@ import java.util.function.BiConsumer;
 /** Hands each client frame to the code for its call. */
 record CallRouter(
     ExecutedState state,
-    Ledger ledger,
     ReadAdmission admission,
     ReadSteps steps,
     Submissions submissions,
@@ -83,12 +82,8 @@ record CallRouter(
     switch (frame.getCallCase()) {
       case AUTHENTICATE -> authenticate(session, call);
       case SUBMIT -> submissions.submit(session, frame);
-      case SUBSCRIBE -> {
-        int bankId = frame.getSubscribe().getBankId();
-        admission.admitRead(call, session.getPermissions());
-        session.getPermissions().requireBankReader(bankId);
-        feeds.subscribe(session, frame.getCallId(), bankId);
-      }
+      case SUBSCRIBE ->
+          admission.admitRead(call, session.getPermissions(), () -> subscribe(session, frame));
       case UNSUBSCRIBE -> {
         feeds.unsubscribe(session, frame.getUnsubscribe().getBankId());
         call.acknowledge();
@@ -123,10 +118,17 @@ record CallRouter(
     }
   }
 
+  private void subscribe(ClientSession session, ClientFrame frame) {
+    int bankId = frame.getSubscribe().getBankId();
+    session.getPermissions().requireBankReader(bankId);
+    feeds.subscribe(session, frame.getCallId(), bankId);
+  }
+
   private void authenticate(ClientSession session, Call call) {
     Credential credential = session.credentials.authenticate(call.getFrame().getAuthenticate());
     Acknowledgement.Builder acknowledgement = Acknowledgement.newBuilder();
     if (credential instanceof Credential.BankCredential bank) {
+      LedgerView ledger = state.getLedger();
       Failure refusal = LedgerLookups.findWriteRefusal(ledger, bank.bankId(), state.getClusterId());
       Bank registeredBank = LedgerLookups.requireBank(ledger, bank.bankId());
       acknowledgement.setBankMigrated(registeredBank.isMigrated());
@@ -141,9 +143,14 @@ record CallRouter(
     call.reply(ServerFrame.newBuilder().setAcknowledgement(acknowledgement));
   }
 
-  /** A read is authorized once the replica has reached the state that the client has seen. */
   private void queueRead(ClientSession session, Call call, BiConsumer<Call, Permissions> read) {
-    admission.admitRead(call, session.getPermissions());
+    admission.admitRead(
+        call, session.getPermissions(), () -> queueAdmittedRead(session, call, read));
+  }
+
+  /** A read is authorized once the replica has reached the state that the client has seen. */
+  private void queueAdmittedRead(
+      ClientSession session, Call call, BiConsumer<Call, Permissions> read) {
     ClientFrame frame = call.getFrame();
     long minSize =
         Math.max(

@@ -1,8 +1,8 @@
 package io.kestrel.core.api;
 
-import io.kestrel.core.admission.WriteAvailability;
 import io.kestrel.core.api.call.ExecutedState;
 import io.kestrel.core.api.call.FrameSink;
+import io.kestrel.core.api.call.StageQueries;
 import io.kestrel.core.api.checkpoint.CheckpointCertifier;
 import io.kestrel.core.api.checkpoint.CheckpointSampler;
 import io.kestrel.core.api.checkpoint.StatementSigner;
@@ -16,6 +16,7 @@ import io.kestrel.core.api.read.DayReads;
 import io.kestrel.core.api.read.DirectoryReads;
 import io.kestrel.core.api.read.EntryReads;
 import io.kestrel.core.api.read.Feeds;
+import io.kestrel.core.api.read.IdLookups;
 import io.kestrel.core.api.read.IdentityReads;
 import io.kestrel.core.api.read.ProgressReads;
 import io.kestrel.core.api.read.ReadAdmission;
@@ -25,224 +26,134 @@ import io.kestrel.core.api.read.StatementReads;
 import io.kestrel.core.api.read.StatementScans;
 import io.kestrel.core.api.submission.Submissions;
 import io.kestrel.core.api.submission.TransferLookups;
-import io.kestrel.core.chain.ChainStore;
-import io.kestrel.core.chain.PeerDirectory;
-import io.kestrel.core.command.ControlRecordPool;
-import io.kestrel.core.failover.CoordinatorMonitor;
-import io.kestrel.core.merge.CutExecutor;
-import io.kestrel.core.merge.ExecutionListener;
-import io.kestrel.core.pool.RequestPool;
-import io.kestrel.core.proposal.BatchPacer;
-import io.kestrel.core.proposal.EpochChangeRules;
-import io.kestrel.core.proposal.EvidenceRecorder;
-import io.kestrel.core.proposal.LocalAgreement;
-import io.kestrel.core.proposal.ReadBarriers;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
-import io.kestrel.core.stage.IndexCoverage;
+import io.kestrel.core.stage.ApiToExecution;
+import io.kestrel.core.stage.ApiToOrdering;
+import io.kestrel.core.stage.ApiView;
+import io.kestrel.core.stage.ExecutionToApi;
+import io.kestrel.core.stage.OrderingToApi;
+import io.kestrel.core.stage.StageId;
+import io.kestrel.core.stage.StagePort;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.ReplicaStorage;
-import io.kestrel.core.store.TransferIdIndex;
-import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.LedgerView;
+import io.kestrel.protocol.api.ConfigurationProofs;
 import io.kestrel.protocol.api.ServerFrame;
-import io.kestrel.protocol.batch.BatchHeader;
-import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.command.RulesReport;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.runtime.Cancellable;
-import io.kestrel.protocol.runtime.LatencyHistogram;
 import io.kestrel.protocol.runtime.Scheduler;
+import io.kestrel.protocol.transfer.TransferKey;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the client protocol from one replica's executed state. Used on the replica thread. */
-public final class ClientService implements SessionAcceptor, ExecutionListener {
+/**
+ * Serves the client protocol from the views that execution sends, and from queries of the other two
+ * stages. It holds no mutable object of theirs. Used on the API stage.
+ */
+public final class ClientService implements SessionAcceptor, ExecutionToApi, OrderingToApi {
   /** The shortest period of state pushes, and the unit of every limit that is named in ticks. */
   static final int TICK_MILLIS = 250;
 
-  /** The parts of the replica that clients read and write through. */
+  /**
+   * The API's access to the rest of the replica.
+   *
+   * @param submissions carries requests and commands, whose cost is their size
+   * @param idLookup the thread-safe {@link TransferIdIndex#findPositions}
+   */
   public record Backend(
-      Ledger ledger,
-      ChainStore chains,
-      CutExecutor executor,
-      PeerDirectory directory,
-      RequestPool requests,
-      ControlRecordPool controlRecords,
-      WriteAvailability availability,
-      LocalAgreement agreement,
-      ReadBarriers readBarriers,
-      BatchPacer pacer,
-      CoordinatorMonitor coordinatorMonitor,
-      EvidenceRecorder evidence,
-      EpochChangeRules epochChanges,
-      TransferIdIndex idIndex,
-      Supplier<IndexCoverage> coverage,
-      Supplier<@Nullable List<String>> awaitedMembers,
-      Predicate<String> clusterStoresHistory,
-      Function<List<Integer>, BooleanSupplier> retirementPollFactory,
-      BiConsumer<Integer, Consumer<Boolean>> newHomePoll,
+      StagePort<ApiToOrdering> submissions,
+      StagePort<ApiToOrdering> orderingQueries,
+      StagePort<ApiToExecution> executionQueries,
+      Function<List<TransferKey>, long[]> idLookup,
+      PublicKey identityKey,
       RulesReport rulesReport) {}
 
   private final Scheduler scheduler;
   private final ExecutedState state;
   private final CheckpointCertifier certifier;
   private final CheckpointSampler sampler = new CheckpointSampler();
-  private final CutExecutor executor;
   private final CallRouter router;
   private final SessionTable sessions;
-  private final BatchPacer pacer;
   private final BalanceIndexer balanceIndexer;
-  private long executedTimeMillis;
+  private Cancellable snapshotCheckpointWait = () -> {};
   private boolean refusesWrites;
-  private boolean checkpointSkipped;
 
   public ClientService(
-      SigningContext signing, Backend backend, ReplicaStorage storage, Environment environment) {
-    PeerDirectory directory = backend.directory();
-    Ledger ledger = backend.ledger();
+      SigningContext signing,
+      ExecutedState state,
+      Backend backend,
+      ReplicaStorage storage,
+      Environment environment) {
     EntryStore store = storage.entries();
     StatementSigner signer =
-        new StatementSigner(
-            signing, directory.getIdentityKey(), storage.epochKeys()::findPrivateKey);
+        new StatementSigner(signing, backend.identityKey(), storage.epochKeys()::findPrivateKey);
     this.scheduler = environment.scheduler();
-    this.state =
-        new ExecutedState(
-            ledger,
-            store,
-            backend.chains(),
-            backend.executor(),
-            backend.availability(),
-            backend.pacer());
+    this.state = state;
     this.certifier =
         new CheckpointCertifier(
             signing,
             signer,
-            directory::getLocalPeers,
+            () -> state.getWriteStatus().localPeers(),
             (peer, message) -> environment.network().send(peer, Topic.CHECKPOINTS, message),
             environment.diagnostics());
-    ReadSteps steps = new ReadSteps(state, certifier, store, environment);
-    this.executor = backend.executor();
-    this.pacer = backend.pacer();
+    ReadSteps steps =
+        new ReadSteps(
+            state,
+            new StageQueries<>(StageId.ORDERING, backend.orderingQueries(), _ -> {}, scheduler),
+            new StageQueries<>(
+                StageId.EXECUTION,
+                backend.executionQueries(),
+                ApiToExecution::publishView,
+                scheduler),
+            certifier,
+            store,
+            environment);
     this.balanceIndexer = new BalanceIndexer(storage.balanceIndex(), store, environment.workers());
-    StatementReads statements =
-        new StatementReads(state, ledger, store, balanceIndexer, signer, steps);
+    StatementReads statements = new StatementReads(state, store, balanceIndexer, signer, steps);
+    IdLookups ids = new IdLookups(backend.idLookup(), steps);
     this.router =
         new CallRouter(
             state,
-            ledger,
-            new ReadAdmission(ledger, scheduler),
+            new ReadAdmission(steps.execution, scheduler),
             steps,
-            new Submissions(state, ledger, backend.requests(), certifier, environment),
-            new Feeds(ledger, store),
-            new EntryReads(ledger, store, steps),
+            new Submissions(state, backend.submissions(), certifier, environment),
+            new Feeds(state, store, steps.execution),
+            new EntryReads(state, store, steps),
             statements,
-            new StatementScans(ledger, store, balanceIndexer, steps),
-            new DayReads(state, ledger, backend.executor(), statements, steps),
-            new IdentityReads(state, ledger, statements),
-            new DirectoryReads(state, ledger, statements),
-            new SettlementLookups(
-                state, ledger, store, backend.idIndex(), backend.coverage(), statements, steps),
-            new TransferLookups(
-                state,
-                ledger,
-                backend.requests(),
-                backend.idIndex(),
-                backend.coverage(),
-                signer,
-                steps),
-            new ProgressReads(
-                state,
-                backend.chains(),
-                backend.agreement(),
-                backend.readBarriers(),
-                statements,
-                steps),
-            new ConfigurationReads(storage.proofs(), ledger, steps),
-            new OperatorCommands(
-                backend.clusterStoresHistory(),
-                backend.retirementPollFactory(),
-                backend.newHomePoll(),
-                state,
-                ledger,
-                store,
-                backend.controlRecords(),
-                steps),
-            new RoleMoves(
-                state.getClusterId(),
-                ledger,
-                backend.agreement(),
-                backend.coordinatorMonitor(),
-                environment),
-            new RegistryReads(ledger, steps, environment.scheduler()),
-            new OperatorReads(
-                state,
-                ledger,
-                directory,
-                backend.evidence(),
-                backend.epochChanges(),
-                backend.awaitedMembers(),
-                backend.clusterStoresHistory(),
-                backend.rulesReport(),
-                steps));
+            new StatementScans(store, balanceIndexer, steps),
+            new DayReads(state, statements, steps),
+            new IdentityReads(state, statements),
+            new DirectoryReads(state, statements, steps),
+            new SettlementLookups(state, store, ids, statements, steps),
+            new TransferLookups(state, ids, signer, steps),
+            new ProgressReads(state, statements, steps),
+            new ConfigurationReads(storage.proofs(), state, steps),
+            new OperatorCommands(state, store, backend.submissions(), steps),
+            new RoleMoves(state, steps.ordering, environment.diagnostics()),
+            new RegistryReads(state, steps, scheduler),
+            new OperatorReads(state, backend.identityKey(), backend.rulesReport(), steps));
     this.sessions =
-        new SessionTable(
-            directory.getIdentityKey(), signing, router, certifier, store, environment);
+        new SessionTable(backend.identityKey(), signing, router, certifier, store, environment);
   }
 
-  /** Starts the timers, once the replica has recovered its state and started its network. */
+  /** Starts the timers, once the first view and status have arrived. */
   public void start() {
-    advanceCheckpoint(/* selected= */ true);
     scheduler.schedulePeriodically(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), this::onTick);
-  }
-
-  /**
-   * Sets the source of {@code OperatorStatus.details_json}. It copies the status on the replica
-   * thread, and returns the task that formats it on a worker.
-   */
-  public void setStatusDetails(Supplier<Supplier<String>> statusDetails) {
-    router.operatorReads().setStatusDetails(statusDetails);
-  }
-
-  /** Returns the times from the arrival of a request here to the execution of its last transfer. */
-  public LatencyHistogram.Totals getCommitLatency() {
-    return router.submissions().getCommitLatency();
   }
 
   @Override
   public Session openSession(FrameSink sink) {
     return sessions.openSession(sink);
-  }
-
-  /** While {@code draining}, clients are asked to send new calls to other voters. */
-  public void setDraining(boolean draining) {
-    state.setDraining(draining);
-    sessions.pushStateChange();
-  }
-
-  /** Calls {@code callback} with a certified checkpoint of at least {@code minSize} entries. */
-  public Cancellable awaitCheckpoint(long minSize, Consumer<Certified<Checkpoint>> callback) {
-    return certifier.awaitCheckpoint(minSize, callback);
-  }
-
-  /** Returns whether a client waits here for a receipt that is likely to come. */
-  public boolean isServingSubmissions() {
-    return !refusesWrites && (router.submissions().hasOpenCalls() || certifier.hasWaits());
-  }
-
-  /** Ends all sessions, and refuses new ones, with {@code reason}. */
-  public void stopAnswering(String reason) {
-    sessions.closeAllSessions(reason);
   }
 
   /** Handles a message of {@link Topic#CHECKPOINTS}. */
@@ -251,82 +162,102 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
   }
 
   @Override
-  public void onBatchExecuted(BatchHeader header, Payload payload, long firstPosition) {
-    if (header.clusterId() == state.getClusterId()) {
-      executedTimeMillis = header.timestampMillis();
-      router.submissions().onOwnBatchExecuted(payload, firstPosition);
-      if (payload.nextConfiguration() != null) {
-        pushConfigurationProof(header.epoch());
-      }
+  public ApiStatus exchangeStatus(WriteStatus status) {
+    boolean wasDraining = state.getWriteStatus().isDraining();
+    state.setWriteStatus(status);
+    if (updateWriteRefusal() || status.isDraining() != wasDraining) {
+      sessions.pushStateChange();
     }
-    router.feeds().onEntriesExecuted();
-    if (!payload.commands().isEmpty()) {
-      dropRevokedAccess();
+    return new ApiStatus(
+        !refusesWrites && (router.submissions().hasOpenCalls() || certifier.hasWaits()),
+        router.submissions().getCommitLatency());
+  }
+
+  @Override
+  public void onCutExecuted(
+      ApiView view, List<OwnBatch> ownBatches, @Nullable TreeHead epochStartHead) {
+    long previousSize = state.getSize();
+    applyView(view, epochStartHead);
+    for (OwnBatch batch : ownBatches) {
+      router.submissions().onOwnBatchExecuted(batch.payload(), batch.firstPosition());
+    }
+    router.feeds().pushEntries(previousSize);
+    router.steps().recheckConditions();
+    balanceIndexer.startUpdate();
+  }
+
+  @Override
+  public void onCutsSkipped(ApiView view, TreeHead head) {
+    router.submissions().onCutsSkipped();
+    router.directoryReads().clearSnapshots();
+    applyView(view, head);
+    router.feeds().pushNewestEntries();
+    router.steps().recheckConditions();
+  }
+
+  @Override
+  public void onTreeHead(TreeHead head, long cutMillis) {
+    // A view with its own tree head may have overtaken the hashing of this one.
+    if (head.size() > state.getTreeHead().size()) {
+      state.setTreeHead(head);
+      if (sampler.selectCut(cutMillis, state.getWriteStatus().unexecutedNanos())) {
+        advanceCheckpoint();
+      }
+      router.steps().recheckConditions();
     }
   }
 
   @Override
-  public void onCutExecuted(BatchHeader cut, boolean endsNetworkEpoch) {
-    if (endsNetworkEpoch) {
-      dropRevokedAccess();
+  public void awaitCheckpoint(long minSize, Consumer<Certified<Checkpoint>> reply) {
+    snapshotCheckpointWait.cancel();
+    snapshotCheckpointWait = certifier.awaitCheckpoint(minSize, reply);
+  }
+
+  @Override
+  public void stopAnswering(String reason) {
+    sessions.closeAllSessions(reason);
+  }
+
+  /** Revokes access before any entry of {@code view} is sent, and before its epoch is announced. */
+  private void applyView(ApiView view, @Nullable TreeHead head) {
+    LedgerView previous = state.getLedger();
+    long previousEpoch = state.getEpoch();
+    state.setView(view);
+    if (view.ledger().getMembershipVersion() != previous.getMembershipVersion()) {
+      sessions.removeRevokedCredentials();
     }
-    advanceCheckpoint(sampler.selectCut(cut.timestampMillis(), executor.getUnexecutedNanos()));
-    router.steps().onExecutionAdvanced();
-    balanceIndexer.startUpdate();
-    if (updateWriteRefusal() || endsNetworkEpoch) {
+    if (state.getEpoch() > previousEpoch) {
+      pushConfigurationProofs(previousEpoch);
+    }
+    if (head != null) {
+      state.setTreeHead(head);
+      advanceCheckpoint();
+    }
+    if (view.ledger().getTopology().networkEpoch() != previous.getTopology().networkEpoch()) {
       sessions.pushStateChange();
     }
   }
 
-  @Override
-  public void onRestored() {
-    router.submissions().onRestored();
-    router.directoryReads().onRestored();
-    dropRevokedAccess();
-    advanceCheckpoint(/* selected= */ true);
-    router.steps().onExecutionAdvanced();
-  }
-
   private void onTick() {
-    if (checkpointSkipped) {
-      // The last cut may have no successor.
-      advanceCheckpoint(/* selected= */ true);
-    }
+    // The sampler may have skipped the last cut, which may have no successor.
+    advanceCheckpoint();
+    state.onTick();
     certifier.onTick();
+    WriteStatus status = state.getWriteStatus();
     balanceIndexer.onTick(
         scheduler.getMonotonicNanos(),
-        (double) pacer.getIntervalNanos() / pacer.getBaseIntervalNanos());
-    router.submissions().failExpired(executedTimeMillis);
+        (double) status.batchIntervalNanos() / status.baseIntervalNanos());
+    router.submissions().failExpired(state.getExecutedTimeMillis(state.getClusterId()));
     router.submissions().failUnauthorized();
-    router.feeds().updateSubscriptions();
+    router.feeds().onTick();
     sessions.onTick(updateWriteRefusal());
   }
 
-  private void advanceCheckpoint(boolean selected) {
-    checkpointSkipped = !selected;
+  private void advanceCheckpoint() {
     Configuration configuration = state.findConfiguration();
-    if (configuration == null) {
-      return;
-    }
-    if (!certifier.isCurrentEpoch(configuration.epoch())) {
-      // Clients learn of the new epoch now, so no later receipt may use the ended one.
+    if (configuration != null) {
       certifier.advance(configuration, state.getTreeHead());
-      return;
     }
-    if (!selected) {
-      return;
-    }
-    state.computeTreeHead(
-        head -> {
-          if (certifier.isCurrentEpoch(configuration.epoch())) {
-            certifier.advance(configuration, head);
-          }
-        });
-  }
-
-  private void dropRevokedAccess() {
-    sessions.removeRevokedCredentials();
-    router.feeds().updateSubscriptions();
   }
 
   /** Returns whether the replica has begun or ceased to refuse writes since the last call. */
@@ -337,13 +268,12 @@ public final class ClientService implements SessionAcceptor, ExecutionListener {
   }
 
   /** Saves clients a round trip before they can verify the new epoch's first receipts. */
-  private void pushConfigurationProof(long endedEpoch) {
+  private void pushConfigurationProofs(long firstEndedEpoch) {
     if (!sessions.isEmpty()) {
-      sessions.broadcastDeferred(
-          ServerFrame.newBuilder()
-              .setConfigurationProofs(
-                  router.configurations().readNewestProof(state.getClusterId(), endedEpoch))
-              .build());
+      ConfigurationProofs proofs = router.configurations().readNewProofs(firstEndedEpoch);
+      if (proofs.getProofsCount() > 0) {
+        sessions.broadcastDeferred(ServerFrame.newBuilder().setConfigurationProofs(proofs).build());
+      }
     }
   }
 }

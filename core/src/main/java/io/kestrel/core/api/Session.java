@@ -4,7 +4,7 @@ import io.kestrel.core.api.call.FrameSink;
 import io.kestrel.core.api.session.HolderTable;
 import io.kestrel.protocol.api.ClientFrame;
 
-/** The transport's handle on one client stream. Used on the replica thread. */
+/** The transport's handle on one client stream. Used on the API's thread. */
 public interface Session {
   /** Handles one call. Invalid input is answered with a failure and never throws. */
   void onFrame(ClientFrame frame);

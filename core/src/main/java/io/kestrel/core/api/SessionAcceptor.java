@@ -8,7 +8,7 @@ public interface SessionAcceptor {
   int MAX_FRAME_BYTES = 4 << 20;
 
   /**
-   * Starts a session, on the replica thread. Frames may reach {@code sink} before this returns; a
+   * Starts a session, on the API's thread. Frames may reach {@code sink} before this returns; a
    * replica with too many sessions sends a failure and closes it at once.
    */
   Session openSession(FrameSink sink);

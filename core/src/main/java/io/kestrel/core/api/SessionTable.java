@@ -83,7 +83,7 @@ final class SessionTable {
     ClientSession session =
         new ClientSession(
             new Outbox(sink, environment.diagnostics()),
-            new SessionCredentials(signing, challenge, router.ledger(), this::getOrAddPrincipal),
+            new SessionCredentials(signing, challenge, router.state(), this::getOrAddPrincipal),
             certifier,
             store,
             environment);
@@ -132,6 +132,7 @@ final class SessionTable {
     for (ClientSession session : List.copyOf(sessions)) {
       if (session.credentials.removeRevoked()) {
         session.failOrphanedReads();
+        router.feeds().endUnauthorizedFeeds(session);
         updateHolder(session);
       }
     }
@@ -170,6 +171,7 @@ final class SessionTable {
     holders.removeItem(session);
     session.credentials.clear();
     session.failOrphanedReads();
+    router.feeds().endUnauthorizedFeeds(session);
   }
 
   private Hello createHello(SessionChallenge challenge) {

@@ -1,6 +1,6 @@
 package io.kestrel.core.replica;
 
-import io.kestrel.core.api.ClientService;
+import io.kestrel.core.apiadapter.WriteStatusPublisher;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.exchange.BatchExchange;
 import io.kestrel.core.health.HealthMonitor;
@@ -27,7 +27,7 @@ final class DrainController {
   private final HealthMonitor health;
   private final LocalAgreement agreement;
   private final BatchExchange exchange;
-  private final ClientService api;
+  private final WriteStatusPublisher api;
   private final Environment environment;
   private Reason reason = Reason.NONE;
 
@@ -36,7 +36,7 @@ final class DrainController {
       HealthMonitor health,
       LocalAgreement agreement,
       BatchExchange exchange,
-      ClientService api,
+      WriteStatusPublisher api,
       Environment environment) {
     this.directory = directory;
     this.health = health;

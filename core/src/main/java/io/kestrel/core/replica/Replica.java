@@ -1,7 +1,8 @@
 package io.kestrel.core.replica;
 
 import io.kestrel.consensus.AgreementEngines;
-import io.kestrel.core.api.ClientService;
+import io.kestrel.core.api.SessionAcceptor;
+import io.kestrel.core.apiadapter.OrderingAdapter;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ReplicaLog;
@@ -43,6 +44,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,14 +127,19 @@ public final class Replica {
             context, environment, samples, addressProber, state, exchange, execution.sync);
     api =
         new ApiStage(
-            context, createEnvironment(StageId.API), state, ordering.ownChain, execution.sync);
+            context,
+            createEnvironment(StageId.API),
+            environment,
+            state,
+            ordering.ownChain,
+            execution.sync);
     drain =
         new DrainController(
             state.directory,
             ordering.health,
             ordering.ownChain.agreement,
             exchange,
-            api.service,
+            api.statusPublisher,
             environment);
     dispatcher =
         new MessageDispatcher(state.directory, this::findLeader, state.budgets, links, samples);
@@ -179,7 +186,7 @@ public final class Replica {
     execution.sync.addSnapshotListener(
         new SnapshotCertifier(
                 state.chains.getOwnClusterId(),
-                api.service,
+                api.fromExecution,
                 storage,
                 executionEnvironment.workers())
             ::onSnapshotStored);
@@ -197,9 +204,14 @@ public final class Replica {
     links.start(stage -> runtimes.apply(stage).inbox());
   }
 
-  /** Returns the entry point for clients' sessions. */
-  public ClientService getApi() {
+  /** Returns the entry point for clients' sessions, for use on the API stage. */
+  public SessionAcceptor getApi() {
     return api.service;
+  }
+
+  /** See {@link OrderingAdapter#setStatusDetails}. Called before {@link #start}. */
+  public void setStatusDetails(Supplier<Supplier<String>> statusDetails) {
+    api.orderingAdapter.setStatusDetails(statusDetails);
   }
 
   /** If this replica leads its cluster, passes that role on without a timeout. */
@@ -257,7 +269,7 @@ public final class Replica {
         Rules.LATEST,
         TimeUnit.NANOSECONDS.toMillis(ordering.ownChain.availability.getUnorderedNanos()),
         findWriteRefusal(),
-        api.service.getCommitLatency(),
+        api.statusPublisher.getCommitLatency(),
         getSyncStatus(),
         ordering.membership.getStatus(),
         execution.divergence.getStatus(),
@@ -298,7 +310,7 @@ public final class Replica {
     handOverLeadership();
     network.restrictToRecovery();
     execution.sync.serveOnlyVerifiableData();
-    api.service.stopAnswering(DIVERGED.detail());
+    api.fromExecution.send(target -> target.stopAnswering(DIVERGED.detail()));
   }
 
   private @Nullable PublicKey findLeader() {

@@ -1,9 +1,10 @@
 package io.kestrel.core.replica;
 
-import io.kestrel.core.api.ClientService;
 import io.kestrel.core.execution.snapshot.SnapshotCertificate;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.stage.ExecutionPoint;
+import io.kestrel.core.stage.ExecutionToApi;
+import io.kestrel.core.stage.StagePort;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.message.SnapshotManifest;
 import io.kestrel.protocol.batch.ConfigurationProof;
@@ -11,7 +12,6 @@ import io.kestrel.protocol.merkle.MerkleProof;
 import io.kestrel.protocol.merkle.MissingNodeException;
 import io.kestrel.protocol.receipt.Certified;
 import io.kestrel.protocol.receipt.Checkpoint;
-import io.kestrel.protocol.runtime.Cancellable;
 import java.util.List;
 
 /**
@@ -20,12 +20,12 @@ import java.util.List;
  */
 final class SnapshotCertifier {
   private final int clusterId;
-  private final ClientService api;
+  private final StagePort<ExecutionToApi> api;
   private final ReplicaStorage storage;
   private final Workers workers;
-  private Cancellable checkpointWait = () -> {};
 
-  SnapshotCertifier(int clusterId, ClientService api, ReplicaStorage storage, Workers workers) {
+  SnapshotCertifier(
+      int clusterId, StagePort<ExecutionToApi> api, ReplicaStorage storage, Workers workers) {
     this.clusterId = clusterId;
     this.api = api;
     this.storage = storage;
@@ -33,18 +33,17 @@ final class SnapshotCertifier {
   }
 
   void onSnapshotStored(SnapshotManifest manifest, ExecutionPoint point) {
-    checkpointWait.cancel();
+
     for (ExecutionPoint.ChainPoint chain : point.chains()) {
       if (chain.header().clusterId() == clusterId) {
         long epoch = chain.nextConfiguration().epoch();
-        checkpointWait =
-            api.awaitCheckpoint(
-                manifest.ledgerSize(),
-                checkpoint ->
-                    workers.submit(
-                        Workers.Pool.MAINTENANCE,
-                        () -> writeCertificate(manifest, epoch, checkpoint),
-                        _ -> {}));
+        api.<Certified<Checkpoint>>request(
+            (target, reply) -> target.awaitCheckpoint(manifest.ledgerSize(), reply),
+            checkpoint ->
+                workers.submit(
+                    Workers.Pool.MAINTENANCE,
+                    () -> writeCertificate(manifest, epoch, checkpoint),
+                    _ -> {}));
       }
     }
   }

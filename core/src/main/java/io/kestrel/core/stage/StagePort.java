@@ -65,7 +65,15 @@ public final class StagePort<T> {
    */
   public <R extends @Nullable Object> void request(
       BiConsumer<? super T, Consumer<R>> call, Consumer<R> onReply) {
-    send(target -> call.accept(target, reply -> senderInbox.execute(() -> onReply.accept(reply))));
+    request(1, call, onReply);
+  }
+
+  /** Does the same with a {@code cost} in the unit of the port's capacity. */
+  public <R extends @Nullable Object> void request(
+      long cost, BiConsumer<? super T, Consumer<R>> call, Consumer<R> onReply) {
+    send(
+        cost,
+        target -> call.accept(target, reply -> senderInbox.execute(() -> onReply.accept(reply))));
   }
 
   /** Runs {@code onDelivered} on the sending stage once all earlier messages have run. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.core.api.Session;
 import io.kestrel.core.api.call.FrameSink;
 import io.kestrel.core.proposal.OrderingStatus;
+import io.kestrel.core.stage.StageId;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.Hello;
 import io.kestrel.protocol.api.Role;
@@ -111,9 +112,15 @@ public final class LyingBank {
 
   private void submitRequest(
       SimulatedReplica replica, SimulatedProcess process, LongFunction<Request> requestFactory) {
+    SimulatedStage api = process.getStage(StageId.API);
+    api.runTask(() -> runSession(replica, api, requestFactory));
+  }
+
+  private void runSession(
+      SimulatedReplica replica, SimulatedStage api, LongFunction<Request> requestFactory) {
     HelloSink sink = new HelloSink();
     Session session = replica.getApi().openSession(sink);
-    process.schedule(SESSION_NANOS, session::close);
+    api.schedule(SESSION_NANOS, session::close);
     OrderingStatus status = replica.getReplica().getStatus().ordering();
     if (sink.hello == null || status == null) {
       return;

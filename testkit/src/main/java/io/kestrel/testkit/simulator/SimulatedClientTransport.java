@@ -6,6 +6,7 @@ import io.kestrel.client.transport.FrameTransport;
 import io.kestrel.core.api.Session;
 import io.kestrel.core.api.SessionAcceptor;
 import io.kestrel.core.api.call.FrameSink;
+import io.kestrel.core.stage.StageId;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -59,14 +60,14 @@ final class SimulatedClientTransport implements FrameTransport {
   private final class Pipe {
     private final Host sender;
     private final Host receiver;
-    private final SimulatedProcess receiverProcess;
+    private final Consumer<Runnable> receiverThread;
     private final Deque<Runnable> arrived = new ArrayDeque<>();
     private long lastArrivalNanos;
 
-    Pipe(Host sender, Host receiver, SimulatedProcess receiverProcess) {
+    Pipe(Host sender, Host receiver, Consumer<Runnable> receiverThread) {
       this.sender = sender;
       this.receiver = receiver;
-      this.receiverProcess = receiverProcess;
+      this.receiverThread = receiverThread;
     }
 
     void send(Runnable delivery) {
@@ -86,7 +87,7 @@ final class SimulatedClientTransport implements FrameTransport {
 
     void drain() {
       while (!arrived.isEmpty() && !simulation.getLinks().isCut(sender, receiver)) {
-        receiverProcess.runTask(arrived.removeFirst());
+        receiverThread.accept(arrived.removeFirst());
       }
     }
   }
@@ -110,8 +111,8 @@ final class SimulatedClientTransport implements FrameTransport {
         return;
       }
       SessionAcceptor api = replica.getApi();
-      Pipe downstream = new Pipe(replica.getHost(), host, process);
-      upstream = new Pipe(host, replica.getHost(), server);
+      Pipe downstream = new Pipe(replica.getHost(), host, process::runTask);
+      upstream = new Pipe(host, replica.getHost(), server.getStage(StageId.API)::runTask);
       upstream.send(() -> session = api.openSession(createSink(downstream)));
       poll(server, upstream, downstream);
     }

@@ -43,7 +43,7 @@ final class HandoverMutations {
         new Mutation(
             "an old client releases a disk",
             "core.api.operator.OperatorReads",
-            "checksStoredHistory ? cluster : withholdSilence(cluster)",
+            "checksStoredHistory ? cluster : withholdSilence(cluster, history)",
             "cluster",
             createDetector("replicasProtectAClientThatDoesNotCheckTheHistory"),
             "silence"),
@@ -113,8 +113,8 @@ final class HandoverMutations {
             "rejection"),
         new Mutation(
             "one chain's time makes an expiry final",
-            "core.api.operator.OperatorCommands",
-            "requireExpiredInEveryChain(signed.command());",
+            "core.api.operator.CommandChecks",
+            "requireExpiredInEveryChain(command);",
             "",
             Detector.create("simulator.CommandExpiryTest", "expiryIsNotFinalWhileARegionIsAway"),
             "final rejection"),

@@ -38,6 +38,7 @@ final class MutationCatalog {
             ArchiveMutations.listMutations(),
             IdentityMutations.listMutations(),
             BankMoveMutations.listMutations(),
+            ApiStageMutations.listMutations(),
             listSavedDataMutations(),
             listRequestMutations(),
             listDivergenceMutations(),
@@ -54,7 +55,7 @@ final class MutationCatalog {
     return List.of(
         new Mutation(
             "read confirmed despite a commit vote",
-            "core.api.read.ProgressReads",
+            "core.apiadapter.OrderingAdapter",
             "agreement.findLockedHeader()",
             "null",
             Detector.create(
@@ -62,17 +63,17 @@ final class MutationCatalog {
             "executed height above the lock"),
         new Mutation(
             "read confirmed without a new batch",
-            "core.api.read.ProgressReads",
-            "getNewestHeader().height() + 1;",
-            "chains.getChain(state.getClusterId()).getLastLink().getLastLedgerHeight();",
+            "core.apiadapter.OrderingAdapter",
+            "(locked != null ? locked.height() : chain.getHeight()) + 1;",
+            "chain.getLastLink().getLastLedgerHeight();",
             Detector.create(
                 "simulator.CurrentReadTest", "callsNoReadCurrentIfNoClockRevealsTheFreeze"),
             "stale at a retired home"),
         new Mutation(
             "read confirmed before the voter has drained",
-            "core.api.read.ProgressReads",
-            "long height = getNewestHeader().height() + 1;",
-            "long height = 0;",
+            "core.apiadapter.OrderingAdapter",
+            "(locked != null ? locked.height() : chain.getHeight()) + 1;",
+            "0;",
             singleExecutor,
             "includes the receipt"),
         new Mutation(

@@ -66,8 +66,9 @@ final class ApiIsolationTest extends ApiScenario {
     IntStream.rangeClosed(1, 5).forEach(shared::authenticateBank);
     FrameClient operator = connect(HOME, 1).authenticateOperator();
 
+    // These name their bank, so the replica charges them on arrival, without a query.
     IntStream.range(0, 9_000)
-        .forEach(index -> shared.startCall(Calls.getBalance(1 + index % 5, 0)));
+        .forEach(index -> shared.startCall(Calls.scanFeed(1 + index % 5, 0, 1)));
     long status =
         operator.startCall(
             ClientFrame.newBuilder().setGetMembership(GetMembership.getDefaultInstance()));

@@ -5,13 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.ReplicaStorage;
-import io.kestrel.protocol.api.ClientFrame;
-import io.kestrel.protocol.api.ConfirmProgress;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.batch.Payload;
-import io.kestrel.protocol.crypto.Hash;
-import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.ProgressStatement;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.server.ServerHooks;
@@ -69,7 +65,7 @@ final class ApiProgressTest extends ApiScenario {
     List<List<Long>> callIdsByMillisecond = new ArrayList<>();
     for (int millis = 0; millis < 20; millis++) {
       callIdsByMillisecond.add(
-          readers.stream().map(reader -> reader.startCall(createProgressCall())).toList());
+          readers.stream().map(reader -> reader.startCall(Calls.confirmProgress())).toList());
       simulation.runFor(Duration.ofMillis(1));
     }
 
@@ -151,12 +147,7 @@ final class ApiProgressTest extends ApiScenario {
   }
 
   private static ServerFrame confirmProgress(FrameClient reader) {
-    return reader.makeCall(createProgressCall());
-  }
-
-  private static ClientFrame.Builder createProgressCall() {
-    return ClientFrame.newBuilder()
-        .setConfirmProgress(ConfirmProgress.newBuilder().setNonce(FrameBytes.encode(Hash.ZERO)));
+    return reader.makeCall(Calls.confirmProgress());
   }
 
   private static long verifySize(FrameClient reader, ServerFrame reply) {

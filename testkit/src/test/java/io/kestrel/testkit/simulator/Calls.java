@@ -2,6 +2,7 @@ package io.kestrel.testkit.simulator;
 
 import com.google.protobuf.ByteString;
 import io.kestrel.protocol.api.ClientFrame;
+import io.kestrel.protocol.api.ConfirmProgress;
 import io.kestrel.protocol.api.FindTransfers;
 import io.kestrel.protocol.api.GetBalance;
 import io.kestrel.protocol.api.GetCheckpoint;
@@ -12,6 +13,7 @@ import io.kestrel.protocol.api.ScanFeed;
 import io.kestrel.protocol.api.SubmitCommand;
 import io.kestrel.protocol.api.Subscribe;
 import io.kestrel.protocol.command.SignedCommand;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.receipt.FrameBytes;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
@@ -65,6 +67,11 @@ final class Calls {
 
   static ClientFrame.Builder subscribeToFeed(int bankId) {
     return ClientFrame.newBuilder().setSubscribe(Subscribe.newBuilder().setBankId(bankId));
+  }
+
+  static ClientFrame.Builder confirmProgress() {
+    return ClientFrame.newBuilder()
+        .setConfirmProgress(ConfirmProgress.newBuilder().setNonce(FrameBytes.encode(Hash.ZERO)));
   }
 
   static ClientFrame.Builder getMembership() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.kestrel.core.api.Session;
 import io.kestrel.core.api.call.FrameSink;
+import io.kestrel.core.stage.StageId;
 import io.kestrel.protocol.api.Authenticate;
 import io.kestrel.protocol.api.CallRange;
 import io.kestrel.protocol.api.ClientFrame;
@@ -45,7 +46,7 @@ final class FrameClient implements FrameSink {
   static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final Simulation simulation;
-  private final SimulatedProcess process;
+  private final SimulatedStage apiStage;
   private final SigningContext signing;
   private final List<ServerFrame> frames = new ArrayList<>();
   private final Session session;
@@ -61,7 +62,7 @@ final class FrameClient implements FrameSink {
   FrameClient(Simulation simulation, SimulatedReplica replica, boolean writable) {
     this.writable = writable;
     this.simulation = simulation;
-    this.process = Objects.requireNonNull(replica.findProcess());
+    this.apiStage = Objects.requireNonNull(replica.findProcess()).getStage(StageId.API);
     this.signing =
         new SigningContext(FastSignatureScheme.INSTANCE, simulation.getGenesis().getNetworkId());
     this.session = replica.getApi().openSession(this);
@@ -90,7 +91,7 @@ final class FrameClient implements FrameSink {
   void setWritable(boolean writable) {
     this.writable = writable;
     if (writable) {
-      process.runTask(session::onWritable);
+      apiStage.runTask(session::onWritable);
     }
   }
 
@@ -99,7 +100,7 @@ final class FrameClient implements FrameSink {
   }
 
   void disconnect() {
-    process.runTask(session::close);
+    apiStage.runTask(session::close);
   }
 
   List<ServerFrame> listFrames(Predicate<ServerFrame> condition) {
@@ -108,7 +109,7 @@ final class FrameClient implements FrameSink {
 
   long startCall(ClientFrame.Builder call) {
     ClientFrame frame = call.setCallId(++lastCallId).build();
-    process.runTask(() -> session.onFrame(frame));
+    apiStage.runTask(() -> session.onFrame(frame));
     return lastCallId;
   }
 

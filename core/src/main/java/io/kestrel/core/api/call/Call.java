@@ -83,8 +83,12 @@ public final class Call {
     chargedBytes += sizeBytes;
   }
 
-  /** Sets the wait that the end of the call cancels, so that it retains no uncharged memory. */
+  /**
+   * Sets the wait that the end of the call cancels, so that it retains no uncharged memory. It
+   * cancels the previous one.
+   */
   public void setCurrentWait(Cancellable wait) {
+    currentWait.cancel();
     currentWait = wait;
   }
 
@@ -138,12 +142,12 @@ public final class Call {
   }
 
   /**
-   * Runs a part of a step that writes to the pools or to agreement. Its exception stops the
+   * Runs a part of a step that changes more than the call's own state. Its exception stops the
    * replica.
    */
-  public static void changeReplicaState(Runnable change) {
+  public static <R> R changeReplicaState(Supplier<R> change) {
     try {
-      change.run();
+      return change.get();
     } catch (RuntimeException exception) {
       throw new InvariantViolation(
           "a call left the replica's state incomplete: " + exception, exception);

@@ -4,7 +4,7 @@ import io.kestrel.core.runtime.MemoryBudget;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 
-/** The memory of the unanswered reads of all principals. Used on the replica thread. */
+/** The memory of the unanswered reads of all principals. Used on the API's thread. */
 public final class CallMemory {
   private static final int MAX_HELD_BYTES = 64 << 20;
 

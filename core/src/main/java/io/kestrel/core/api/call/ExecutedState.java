@@ -1,76 +1,94 @@
 package io.kestrel.core.api.call;
 
-import io.kestrel.core.admission.WriteAvailability;
-import io.kestrel.core.chain.Chain;
-import io.kestrel.core.chain.ChainStore;
-import io.kestrel.core.merge.CutExecutor;
-import io.kestrel.core.merge.MergeRules;
-import io.kestrel.core.proposal.BatchPacer;
+import io.kestrel.core.stage.ApiToOrdering;
+import io.kestrel.core.stage.ApiView;
+import io.kestrel.core.stage.OrderingToApi;
 import io.kestrel.core.stage.Refusal;
-import io.kestrel.core.store.EntryStore;
+import io.kestrel.core.stage.RefusalCode;
+import io.kestrel.core.stage.StagePort;
 import io.kestrel.ledger.ClusterState;
-import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.LedgerView;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.ReplicaState;
-import io.kestrel.protocol.genesis.Topology;
+import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.merkle.TreeHead;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This replica's position in the ledger and in its own chain, as the client protocol reports it.
+ * The newest view from execution and the newest status from ordering, as the client protocol
+ * reports them. The entry store and the ID index may be ahead of the view, never behind it.
  */
 public final class ExecutedState {
-  private final Ledger ledger;
-  private final EntryStore store;
-  private final ChainStore chains;
-  private final CutExecutor executor;
-  private final WriteAvailability availability;
-  private final BatchPacer pacer;
-  private boolean draining;
+  /** A pause of the whole process counts as one tick at most, so it refuses no write. */
+  private static final int MAX_SILENT_TICKS = 8;
 
-  public ExecutedState(
-      Ledger ledger,
-      EntryStore store,
-      ChainStore chains,
-      CutExecutor executor,
-      WriteAvailability availability,
-      BatchPacer pacer) {
-    this.pacer = pacer;
-    this.ledger = ledger;
-    this.store = store;
-    this.chains = chains;
-    this.executor = executor;
-    this.availability = availability;
+  private static final Refusal SILENT_ORDERING =
+      new Refusal(
+          RefusalCode.NOT_READY,
+          "this replica's stage=ordering does not respond; use another replica");
+
+  private final int clusterId;
+  private ApiView view;
+  private OrderingToApi.WriteStatus writeStatus =
+      new OrderingToApi.WriteStatus(0, SILENT_ORDERING, false, 1, 1, 0, 0, 0, List.of());
+  private TreeHead treeHead = new MerkleFrontier().getTreeHead();
+  private int silentTickCount;
+
+  public ExecutedState(int clusterId, ApiView view) {
+    this.clusterId = clusterId;
+    this.view = view;
   }
 
   public int getClusterId() {
-    return chains.getOwnClusterId();
+    return clusterId;
+  }
+
+  public ApiView getView() {
+    return view;
+  }
+
+  public void setView(ApiView newView) {
+    view = newView;
+  }
+
+  /** Returns the newest hashed cut of the view's epoch. It may be older than the view. */
+  public TreeHead getTreeHead() {
+    return treeHead;
+  }
+
+  public void setTreeHead(TreeHead head) {
+    treeHead = head;
+  }
+
+  public LedgerView getLedger() {
+    return view.ledger();
+  }
+
+  public OrderingToApi.WriteStatus getWriteStatus() {
+    return writeStatus;
+  }
+
+  public void setWriteStatus(OrderingToApi.WriteStatus status) {
+    writeStatus = status;
+    silentTickCount = 0;
+  }
+
+  public void onTick() {
+    silentTickCount = Math.min(silentTickCount + 1, MAX_SILENT_TICKS);
   }
 
   public long getSize() {
-    return store.getSize();
+    return view.ledger().getSize();
   }
 
-  public TreeHead getTreeHead() {
-    return store.copyFrontier().getTreeHead();
-  }
-
-  public void computeTreeHead(Consumer<TreeHead> callback) {
-    store.computeTreeHead(callback);
-  }
-
-  /**
-   * Returns the executed configuration; null before the cluster is added and once it is retired.
-   */
+  /** See {@link ApiView#findConfiguration}. */
   public @Nullable Configuration findConfiguration() {
-    return ledger.getTopology().clusterIds().contains(getClusterId())
-        ? ledger.getConfiguration(getClusterId())
-        : null;
+    return view.findConfiguration(clusterId);
   }
 
   public Configuration requireConfiguration() {
@@ -79,7 +97,7 @@ public final class ExecutedState {
       throw new CallException(
           ErrorCode.NOT_A_VOTER,
           "clusterId=%d is not part of the network at networkEpoch=%d; use another region"
-              .formatted(getClusterId(), ledger.getTopology().networkEpoch()));
+              .formatted(clusterId, getLedger().getTopology().networkEpoch()));
     }
     return configuration;
   }
@@ -89,21 +107,25 @@ public final class ExecutedState {
     return configuration == null ? 0 : configuration.epoch();
   }
 
+  /** Returns a time that the own chain has reached. */
   public long getChainTimeMillis() {
-    return chains.getChainTimeMillis();
+    return Math.max(writeStatus.chainTimeMillis(), getExecutedTimeMillis(clusterId));
   }
 
   public long getNetworkTimeMillis() {
-    return executor.getNetworkTimeMillis();
-  }
-
-  public long getCertifiedHeight() {
-    return chains.getHeight(getClusterId());
+    return view.point().networkTimeMillis();
   }
 
   /** Returns the height up to which the own chain has executed. */
   public long getExecutedHeight() {
-    return executor.getExecutedHeight(getClusterId());
+    BatchHeader header = view.findExecutedHeader(clusterId);
+    return header == null ? 0 : header.height();
+  }
+
+  /** Returns the timestamp of the last executed batch of {@code chainClusterId}, or 0. */
+  public long getExecutedTimeMillis(int chainClusterId) {
+    BatchHeader header = view.findExecutedHeader(chainClusterId);
+    return header == null ? 0 : header.timestampMillis();
   }
 
   /**
@@ -111,43 +133,48 @@ public final class ExecutedState {
    * timeMillis}.
    */
   public List<String> listRegionsNotExecutedBeyond(long timeMillis) {
-    return ledger.getTopology().clusterIds().stream()
-        .filter(clusterId -> getExecutedTimeMillis(clusterId) <= timeMillis)
-        .map(clusterId -> ledger.getClusters().get(clusterId).getName())
+    return getLedger().getTopology().clusterIds().stream()
+        .filter(activeId -> getExecutedTimeMillis(activeId) <= timeMillis)
+        .map(activeId -> getLedger().getClusters().get(activeId).getName())
         .toList();
   }
 
-  private long getExecutedTimeMillis(int clusterId) {
-    Chain chain = chains.findChain(clusterId);
-    long height = executor.getExecutedHeight(clusterId);
-    return chain != null && chain.holdsHeight(height)
-        ? chain.getHeader(height).timestampMillis()
-        : 0;
+  /** Refuses a write that would only wait in {@code port}, so that its client turns elsewhere. */
+  public void requireResponsiveOrdering(StagePort<ApiToOrdering> port) {
+    if (isOrderingSilent()) {
+      throw new CallException(Failures.convertRefusal(SILENT_ORDERING));
+    }
+    if (port.isFull()) {
+      throw new CallException(
+          ErrorCode.OVERLOADED,
+          "this replica's stage=ordering has yet to take pendingBytes=%d; retry later"
+              .formatted(port.getPendingCost()));
+    }
+  }
+
+  private boolean isOrderingSilent() {
+    return silentTickCount == MAX_SILENT_TICKS;
   }
 
   public @Nullable Failure findWriteRefusal() {
-    Refusal refusal = availability.findRefusal();
+    Refusal refusal = isOrderingSilent() ? SILENT_ORDERING : writeStatus.refusal();
     return refusal == null ? null : Failures.convertRefusal(refusal);
   }
 
-  public void setDraining(boolean isDraining) {
-    draining = isDraining;
-  }
-
   public ReplicaState describeReplica() {
+    LedgerView ledger = getLedger();
     ReplicaState.Builder state =
         ReplicaState.newBuilder()
             .setChainTimeMillis(getChainTimeMillis())
             .setNetworkTimeMillis(getNetworkTimeMillis())
             .setEpoch(getEpoch())
             .setMoveCount(ledger.getMoveCount())
-            .setDraining(draining)
-            .setBatchIntervalMillis((int) TimeUnit.NANOSECONDS.toMillis(pacer.getIntervalNanos()))
-            .setLingerMillis((int) TimeUnit.NANOSECONDS.toMillis(computeLingerNanos()))
-            .setExtraDelayMillis(
-                (int) TimeUnit.NANOSECONDS.toMillis(availability.getExtraDelayNanos()))
+            .setDraining(writeStatus.isDraining())
+            .setBatchIntervalMillis(convertToMillis(writeStatus.batchIntervalNanos()))
+            .setLingerMillis(convertToMillis(writeStatus.lingerNanos()))
+            .setExtraDelayMillis(convertToMillis(writeStatus.extraDelayNanos()))
             .setLedgerSize(getSize())
-            .setExecutedTimeMillis(getExecutedTimeMillis(getClusterId()))
+            .setExecutedTimeMillis(getExecutedTimeMillis(clusterId))
             .setNetworkEpoch(ledger.getTopology().networkEpoch());
     for (ClusterState cluster : ledger.getClusters()) {
       Configuration configuration = cluster.findConfiguration();
@@ -157,17 +184,7 @@ public final class ExecutedState {
     return (refusal == null ? state : state.setWriteRefusal(refusal)).build();
   }
 
-  /**
-   * Another region's transfer waits for its own batch and then for a cut. The coordinator's batch
-   * is the cut, so its banks can linger for an interval more, and still get their receipts first.
-   */
-  private long computeLingerNanos() {
-    Topology topology = ledger.getTopology();
-    boolean coordinatesOthers =
-        topology.clusterIds().size() > 1
-            && MergeRules.getCoordinatorId(topology, executor.getExecutedCut().term())
-                == getClusterId();
-    long stretchNanos = pacer.getIntervalNanos() - pacer.getBaseIntervalNanos();
-    return pacer.getRequestIntervalNanos() / 2 + (coordinatesOthers ? stretchNanos : 0);
+  private static int convertToMillis(long nanos) {
+    return (int) TimeUnit.NANOSECONDS.toMillis(nanos);
   }
 }

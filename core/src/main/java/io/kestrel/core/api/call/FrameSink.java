@@ -2,7 +2,7 @@ package io.kestrel.core.api.call;
 
 import io.kestrel.protocol.api.ServerFrame;
 
-/** Carries one session's frames to its client, in order. Used on the replica thread. */
+/** Carries one session's frames to its client, in order. Used on the API's thread. */
 public interface FrameSink {
   /** Queues {@code frame} without blocking. Has no effect once the stream has ended. */
   void send(ServerFrame frame);

@@ -1,9 +1,10 @@
 package io.kestrel.core.api.call;
 
+import io.kestrel.core.stage.ApiToExecution;
 import io.kestrel.ledger.Account;
 import io.kestrel.ledger.Bank;
 import io.kestrel.ledger.ClusterState;
-import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.LedgerReader;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.entry.Entry;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class LedgerLookups {
   private LedgerLookups() {}
 
-  public static Bank requireBank(Ledger ledger, int bankId) {
+  public static Bank requireBank(LedgerReader ledger, int bankId) {
     Bank bank = ledger.findBank(bankId);
     if (bank == null) {
       throw new CallException(
@@ -24,8 +25,8 @@ public final class LedgerLookups {
     return bank;
   }
 
-  public static Account requireAccount(Ledger ledger, long accountId) {
-    Account account = ledger.findAccount(accountId);
+  public static Account requireAccount(ApiToExecution execution, long accountId) {
+    Account account = execution.findAccount(accountId);
     if (account == null) {
       throw new CallException(
           ErrorCode.NOT_FOUND, "account=%d does not exist".formatted(accountId));
@@ -33,7 +34,7 @@ public final class LedgerLookups {
     return account;
   }
 
-  public static ClusterState requireCluster(Ledger ledger, int clusterId) {
+  public static ClusterState requireCluster(LedgerReader ledger, int clusterId) {
     ClusterState cluster = ledger.findCluster(clusterId);
     if (cluster == null) {
       throw new CallException(
@@ -44,7 +45,7 @@ public final class LedgerLookups {
   }
 
   /** Returns the failure that names the bank's home, or null if that is {@code clusterId}. */
-  public static @Nullable Failure findWrongRegion(Ledger ledger, int bankId, int clusterId) {
+  public static @Nullable Failure findWrongRegion(LedgerReader ledger, int bankId, int clusterId) {
     int homeClusterId = requireBank(ledger, bankId).homeClusterId();
     if (homeClusterId == clusterId) {
       return null;
@@ -64,7 +65,7 @@ public final class LedgerLookups {
   }
 
   /** Returns why {@code clusterId} refuses every write of the bank, or null. */
-  public static @Nullable Failure findWriteRefusal(Ledger ledger, int bankId, int clusterId) {
+  public static @Nullable Failure findWriteRefusal(LedgerReader ledger, int bankId, int clusterId) {
     Failure wrongRegion = findWrongRegion(ledger, bankId, clusterId);
     return wrongRegion == null && requireBank(ledger, bankId).suspended()
         ? Failures.create(

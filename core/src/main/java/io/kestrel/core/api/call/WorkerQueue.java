@@ -30,7 +30,7 @@ public final class WorkerQueue {
   /** By then a client has given the call up, or has repeated it. */
   private static final long MAX_ARCHIVE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** What a task has built, and the step that sends it on the replica thread. */
+  /** What a task has built, and the step that sends it on the API's thread. */
   public record Result(int sizeBytes, Runnable delivery) {}
 
   private record Task(Outbox outbox, Supplier<Result> work, @Nullable Runnable onArchiveTimeout) {}

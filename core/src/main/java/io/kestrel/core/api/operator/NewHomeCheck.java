@@ -2,11 +2,12 @@ package io.kestrel.core.api.operator;
 
 import io.kestrel.core.api.call.Call;
 import io.kestrel.core.api.call.CallException;
+import io.kestrel.core.api.call.ExecutedState;
 import io.kestrel.core.api.call.Failures;
 import io.kestrel.core.api.read.ReadSteps;
-import io.kestrel.core.command.LivenessCheck;
+import io.kestrel.core.stage.ApiToOrdering;
 import io.kestrel.ledger.Bank;
-import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.LedgerView;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Operation;
@@ -17,41 +18,49 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Refuses a command that would take paying banks to a cluster that cannot check their IDs yet. */
 final class NewHomeCheck {
   /** Exceeds the duration of a poll. */
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private final BiConsumer<Integer, Consumer<Boolean>> poll;
-  private final Ledger ledger;
-  private final LivenessCheck liveness;
+  private final ExecutedState state;
   private final ReadSteps steps;
 
-  /** {@code poll} reports once whether the cluster with the given ID lacks IDs. */
-  NewHomeCheck(
-      BiConsumer<Integer, Consumer<Boolean>> poll,
-      Ledger ledger,
-      LivenessCheck liveness,
-      ReadSteps steps) {
-    this.poll = poll;
-    this.ledger = ledger;
-    this.liveness = liveness;
+  NewHomeCheck(ExecutedState state, ReadSteps steps) {
+    this.state = state;
     this.steps = steps;
   }
 
   /** Runs {@code step} at once, unless {@code command} gives a bank another home. */
   void awaitCheck(Call call, Command command, Runnable step) {
-    Set<Integer> homeIds =
-        call.getFrame().getSubmitCommand().getAllowIncompleteHistory()
-            ? Set.of()
-            : listNewHomeIds(command);
+    if (call.getFrame().getSubmitCommand().getAllowIncompleteHistory()
+        || listNewHomeIds(command, _ -> true).isEmpty()) {
+      step.run();
+    } else {
+      steps.ordering.ask(
+          call,
+          0,
+          ApiToOrdering::listLiveClusterIds,
+          liveIds -> pollNewHomes(call, listNewHomeIds(command, liveIds::contains), step));
+    }
+  }
+
+  private void pollNewHomes(Call call, Set<Integer> homeIds, Runnable step) {
     Map<Integer, Boolean> lacksIdsByHomeId = new TreeMap<>();
-    homeIds.forEach(
-        homeId -> poll.accept(homeId, lacksIds -> lacksIdsByHomeId.put(homeId, lacksIds)));
-    steps.pollCondition(
+    for (int homeId : homeIds) {
+      steps
+          .execution
+          .getPort()
+          .<Boolean>request(
+              (execution, reply) -> execution.pollNewHome(homeId, reply),
+              lacksIds -> {
+                lacksIdsByHomeId.put(homeId, lacksIds);
+                steps.recheckConditions();
+              });
+    }
+    steps.awaitCondition(
         call,
         () -> lacksIdsByHomeId.size() == homeIds.size(),
         TIMEOUT_NANOS,
@@ -69,29 +78,26 @@ final class NewHomeCheck {
       throw new CallException(
           ErrorCode.COMMAND_REJECTED,
           "region %s is still fetching skipped entries, so a new bank could not pay there; wait with 'kestrel status --wait', or choose another region"
-              .formatted(ledger.getClusters().get(homeId).getName()));
+              .formatted(state.getLedger().getClusters().get(homeId).getName()));
     }
   }
 
   /** The banks of a cluster that is down cannot pay now either, so their move need not wait. */
-  private Set<Integer> listNewHomeIds(Command command) {
+  private Set<Integer> listNewHomeIds(Command command, Predicate<Integer> isLive) {
+    LedgerView ledger = state.getLedger();
     Set<Integer> homeIds = new TreeSet<>();
     for (Operation operation : command.operations()) {
       if (operation instanceof RegionOperation.RetireRegion(int clusterId, int successorId)
-          && isLive(clusterId)) {
+          && isLive.test(clusterId)) {
         homeIds.add(successorId);
       } else if (operation instanceof RegistryOperation.MoveBank(int bankId, int homeId)) {
         Bank bank = ledger.findBank(bankId);
-        if (bank != null && bank.homeClusterId() != homeId && isLive(bank.homeClusterId())) {
+        if (bank != null && bank.homeClusterId() != homeId && isLive.test(bank.homeClusterId())) {
           homeIds.add(homeId);
         }
       }
     }
     homeIds.retainAll(ledger.getTopology().clusterIds());
     return homeIds;
-  }
-
-  private boolean isLive(int clusterId) {
-    return ledger.getTopology().clusterIds().contains(clusterId) && liveness.isLive(clusterId);
   }
 }

@@ -1,5 +1,7 @@
 package io.kestrel.core.api.operator;
 
+import static io.kestrel.core.api.operator.CommandChecks.createRejection;
+
 import com.google.protobuf.ByteString;
 import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.core.api.call.Call;
@@ -10,21 +12,17 @@ import io.kestrel.core.api.proof.ProofPage;
 import io.kestrel.core.api.read.ReadSteps;
 import io.kestrel.core.api.session.Permissions;
 import io.kestrel.core.api.session.Principal;
-import io.kestrel.core.command.ControlRecordPool;
-import io.kestrel.core.command.LivenessCheck;
+import io.kestrel.core.stage.ApiToOrdering;
+import io.kestrel.core.stage.Refusal;
+import io.kestrel.core.stage.StagePort;
 import io.kestrel.core.store.EntryStore;
-import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.CommandError;
-import io.kestrel.ledger.Ledger;
-import io.kestrel.ledger.MemberRole;
-import io.kestrel.ledger.MemberState;
 import io.kestrel.ledger.OperatorState;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.SubmitCommand;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.command.Command;
-import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegionOperation;
 import io.kestrel.protocol.command.Scope;
@@ -35,16 +33,11 @@ import io.kestrel.protocol.entry.CommandEntry;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.membership.Member;
-import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,39 +46,27 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OperatorCommands {
   private static final long OUTCOME_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
-  private static final long RETIREMENT_CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final long MAX_OUTAGE_MILLIS = TimeUnit.DAYS.toMillis(365);
-  private static final String INCOMPLETE_HISTORY_REFUSAL =
-      "none of the remaining regions confirms that it holds the whole history. Wait for their"
-          + " backfill, and check their archives; or add --allow-incomplete-history if the region"
-          + " is lost for good.";
 
-  private final Predicate<String> clusterStoresHistory;
-  private final Function<List<Integer>, BooleanSupplier> retirementPollFactory;
-  private final NewHomeCheck newHomeCheck;
+  private static final long MAX_OUTAGE_MILLIS = TimeUnit.DAYS.toMillis(365);
+
   private final ExecutedState state;
-  private final Ledger ledger;
   private final EntryStore store;
-  private final ControlRecordPool pool;
+  private final StagePort<ApiToOrdering> submissions;
   private final ReadSteps steps;
+  private final CommandChecks checks;
+  private final NewHomeCheck newHomeCheck;
 
   public OperatorCommands(
-      Predicate<String> clusterStoresHistory,
-      Function<List<Integer>, BooleanSupplier> retirementPollFactory,
-      BiConsumer<Integer, Consumer<Boolean>> newHomePoll,
       ExecutedState state,
-      Ledger ledger,
       EntryStore store,
-      ControlRecordPool pool,
+      StagePort<ApiToOrdering> submissions,
       ReadSteps steps) {
-    this.clusterStoresHistory = clusterStoresHistory;
-    this.retirementPollFactory = retirementPollFactory;
-    this.newHomeCheck = new NewHomeCheck(newHomePoll, ledger, pool.getLivenessCheck(), steps);
     this.state = state;
-    this.ledger = ledger;
     this.store = store;
-    this.pool = pool;
+    this.submissions = submissions;
     this.steps = steps;
+    this.checks = new CommandChecks(state, steps);
+    this.newHomeCheck = new NewHomeCheck(state, steps);
   }
 
   public void submitCommand(Call call, Permissions permissions) {
@@ -95,54 +76,78 @@ public final class OperatorCommands {
     Command command = signed.command();
     Hash hash = command.computeHash();
     if (submit.getDryRun()) {
-      runDryRun(operator, signed, submit.getCommand().size());
-      Runnable acknowledgement = () -> checkWithdrawalsAndAcknowledge(call, command);
-      awaitSequenceCheck(
-          call, command, hash, () -> awaitRetirementCheck(call, command, hash, acknowledgement));
+      runDryRun(call, operator, signed, hash);
       return;
     }
-    Runnable offer =
-        () -> {
-          Call.changeReplicaState(() -> pool.submitCommand(signed.toEncodedCommand()));
-          awaitOutcome(call, command, hash);
-        };
-    Runnable submission = () -> awaitRetirementCheck(call, command, hash, offer);
-    Runnable onOrdered = () -> admitCommand(call, signed, hash, submission);
-    boolean mayExpireInOutage =
-        command.expiryMillis() - state.getChainTimeMillis() <= MAX_OUTAGE_MILLIS;
+    Runnable submission =
+        () -> awaitRetirementCheck(call, command, hash, () -> offerCommand(call, signed, hash));
+    Runnable onOrdered = () -> admitCommand(call, signed, hash, _ -> submission.run());
     admitCommand(
         call,
         signed,
         hash,
-        mayExpireInOutage ? () -> awaitOrdering(call, command, hash, onOrdered) : submission);
+        assessment -> {
+          boolean mayExpireInOutage =
+              command.expiryMillis() - assessment.chainTimeMillis() <= MAX_OUTAGE_MILLIS;
+          if (mayExpireInOutage) {
+            awaitOrdering(call, command, hash, assessment.certifiedHeight(), onOrdered);
+          } else {
+            submission.run();
+          }
+        });
   }
 
   /** Answers a command that has an outcome or cannot be ordered now, or else runs {@code step}. */
-  private void admitCommand(Call call, SignedCommand signed, Hash hash, Runnable step) {
-    if (findPosition(signed.command(), hash) != Entry.NO_POSITION) {
-      awaitOutcome(call, signed.command(), hash);
+  private void admitCommand(
+      Call call, SignedCommand signed, Hash hash, Consumer<ApiToOrdering.CommandAssessment> step) {
+    if (tryReplyWithEntry(call, signed.command(), hash)) {
       return;
     }
-    checkCommand(signed, true);
-    Failure refusal = state.findWriteRefusal();
-    if (refusal != null) {
-      throw new CallException(refusal);
+    checks.checkCommand(
+        call,
+        signed,
+        /* isSigned= */ true,
+        result -> {
+          boolean hasJustExecuted = tryReplyWithEntry(call, signed.command(), hash);
+          if (!hasJustExecuted) {
+            result.requireOrderable();
+            Refusal refusal = result.assessment.writeRefusal();
+            if (refusal != null) {
+              throw new CallException(Failures.convertRefusal(refusal));
+            }
+            step.accept(result.assessment);
+          }
+        });
+  }
+
+  private void offerCommand(Call call, SignedCommand signed, Hash hash) {
+    if (tryReplyWithEntry(call, signed.command(), hash)) {
+      return;
     }
-    step.run();
+    state.requireResponsiveOrdering(submissions);
+    Command command = signed.command();
+    submissions.<@Nullable String>request(
+        call.getFrame().getSerializedSize(),
+        (ordering, reply) -> reply.accept(ordering.offerCommand(signed)),
+        excess -> {
+          if (excess != null) {
+            call.runStep(() -> rejectUnlessExecuted(call, command, hash, excess));
+          }
+        });
+    awaitOutcome(call, command, hash);
   }
 
   /**
-   * Runs {@code step} once a batch that the own chain lacks now has executed. Writes are refused
-   * only seconds into an outage, and a command that is certified during one can execute after its
-   * expiry.
+   * Runs {@code step} once a batch above the certified {@code height} has executed. Writes are
+   * refused only seconds into an outage, and a command that is certified during one can execute
+   * after its expiry.
    */
-  private void awaitOrdering(Call call, Command command, Hash hash, Runnable step) {
-    if (!LivenessCheck.listRetiredIds(command).isEmpty()) {
+  private void awaitOrdering(Call call, Command command, Hash hash, long height, Runnable step) {
+    if (!RetirementCheck.listRetiredIds(command).isEmpty()) {
       // A retirement may be what ends the outage, and has its own check of the remaining regions.
       step.run();
       return;
     }
-    long height = state.getCertifiedHeight();
     steps.awaitCondition(
         call,
         () ->
@@ -160,8 +165,9 @@ public final class OperatorCommands {
    * Under rules version 1, a command that was created from an old state can equal an executed one,
    * and would get its receipt. So a dry run first executes all that had committed before the call.
    */
-  private void awaitSequenceCheck(Call call, Command command, Hash hash, Runnable step) {
-    if (ledger.getRules().hasPendingCommands()) {
+  private void awaitSequenceCheck(
+      Call call, Command command, Hash hash, long height, Runnable step) {
+    if (state.getLedger().getRules().hasPendingCommands()) {
       step.run();
       return;
     }
@@ -169,8 +175,9 @@ public final class OperatorCommands {
         call,
         command,
         hash,
+        height,
         () -> {
-          OperatorState operators = ledger.findOperatorState(command.scope());
+          OperatorState operators = state.getLedger().findOperatorState(command.scope());
           if (operators != null && command.sequence() < operators.nextSequence()) {
             throw createRejection(
                 new CommandError(
@@ -185,26 +192,11 @@ public final class OperatorCommands {
 
   /** Runs {@code step} at once, unless the command retires a region or moves a bank. */
   private void awaitRetirementCheck(Call call, Command command, Hash hash, Runnable step) {
-    Supplier<@Nullable String> livenessRefusal =
-        pool.getLivenessCheck().startRetirementCheck(command);
-    BooleanSupplier keepsHistory = startHistoryCheck(call, command);
-    Supplier<@Nullable String> refusal =
-        () -> {
-          String historyRefusal = keepsHistory.getAsBoolean() ? null : INCOMPLETE_HISTORY_REFUSAL;
-          String reason = livenessRefusal.get();
-          return reason != null ? reason : historyRefusal;
-        };
-    steps.pollCondition(
-        call,
-        () -> refusal.get() == null || findPosition(command, hash) != Entry.NO_POSITION,
-        RETIREMENT_CHECK_TIMEOUT_NANOS,
-        () -> {
-          String reason = refusal.get();
-          return reason != null
-              ? Failures.create(ErrorCode.COMMAND_REJECTED, reason)
-              : Failures.create(ErrorCode.BEHIND, "no cut executes here; use another replica");
-        },
-        () -> newHomeCheck.awaitCheck(call, command, step));
+    new RetirementCheck(call, steps)
+        .awaitCheck(
+            command,
+            () -> findPosition(command, hash) != Entry.NO_POSITION,
+            () -> newHomeCheck.awaitCheck(call, command, step));
   }
 
   /**
@@ -213,7 +205,7 @@ public final class OperatorCommands {
    * most 64 entries of rules version 1 whose positions the state has.
    */
   private void checkWithdrawalsAndAcknowledge(Call call, Command command) {
-    OperatorState operators = ledger.findOperatorState(command.scope());
+    OperatorState operators = state.getLedger().findOperatorState(command.scope());
     if (operators == null
         || command.operations().stream().noneMatch(WithdrawCommand.class::isInstance)) {
       call.acknowledge();
@@ -272,47 +264,43 @@ public final class OperatorCommands {
                 "commandHash=%s has executed at position=%d".formatted(hash, position)));
   }
 
-  private BooleanSupplier startHistoryCheck(Call call, Command command) {
-    List<Integer> retiredIds = LivenessCheck.listRetiredIds(command);
-    return retiredIds.isEmpty() || call.getFrame().getSubmitCommand().getAllowIncompleteHistory()
-        ? () -> true
-        : retirementPollFactory.apply(retiredIds);
-  }
-
   private void awaitOutcome(Call call, Command command, Hash hash) {
+    List<ApiToOrdering.DroppedCommand> drops = new ArrayList<>(1);
+    steps.ordering.<ApiToOrdering.@Nullable DroppedCommand>pollCheck(
+        call,
+        ordering -> ordering.startDropCheck(command),
+        drop -> {
+          if (drop != null) {
+            drops.add(drop);
+            steps.recheckConditions();
+          }
+          return drop == null;
+        });
     steps.awaitCondition(
         call,
-        () ->
-            findPosition(command, hash) != Entry.NO_POSITION
-                || pool.getStateCapacity().exceedsBatchLimit(command),
-        OUTCOME_TIMEOUT_NANOS,
-        () -> createTimeout(command),
-        () -> awaitFinalOutcome(call, command, hash));
-  }
-
-  /**
-   * Answers a command that has an outcome, or whose room concurrent commands have taken. That one
-   * is refused only after the batches that may hold it, since their leader may have a larger heap.
-   */
-  private void awaitFinalOutcome(Call call, Command command, Hash hash) {
-    long height = state.getCertifiedHeight() + 1;
-    steps.awaitCondition(
-        call,
-        () ->
-            findPosition(command, hash) != Entry.NO_POSITION
-                || (state.getExecutedHeight() > height && !pool.holdsCommand(command)),
+        () -> findPosition(command, hash) != Entry.NO_POSITION || !drops.isEmpty(),
         OUTCOME_TIMEOUT_NANOS,
         () -> createTimeout(command),
         () -> {
-          long position = findPosition(command, hash);
-          if (position != Entry.NO_POSITION) {
-            replyWithEntry(call, command, position);
-            return;
+          if (!tryReplyWithEntry(call, command, hash)) {
+            rejectUnlessExecuted(call, command, hash, drops.getFirst().capacityRefusal());
           }
-          String excess = pool.getStateCapacity().findRefusal(command);
-          throw excess == null
-              ? new CallException(createTimeout(command))
-              : createRejection(new CommandError(ResultCode.CAPACITY_EXCEEDED, 0, excess));
+        });
+  }
+
+  /** The command itself may have taken the room. The query brings the view up to ordering's. */
+  private void rejectUnlessExecuted(
+      Call call, Command command, Hash hash, @Nullable String excess) {
+    steps.execution.ask(
+        call,
+        0,
+        _ -> true,
+        _ -> {
+          if (!tryReplyWithEntry(call, command, hash)) {
+            throw excess == null
+                ? new CallException(createTimeout(command))
+                : createRejection(new CommandError(ResultCode.CAPACITY_EXCEEDED, 0, excess));
+          }
         });
   }
 
@@ -355,7 +343,9 @@ public final class OperatorCommands {
     }
   }
 
-  private void runDryRun(Principal operator, SignedCommand signed, int sizeBytes) {
+  private void runDryRun(Call call, Principal operator, SignedCommand signed, Hash hash) {
+    Command command = signed.command();
+    int sizeBytes = call.getFrame().getSubmitCommand().getCommand().size();
     boolean isSigned = !signed.signatures().isEmpty();
     if (!isSigned && sizeBytes > SignedCommand.MAX_UNSIGNED_CHECK_BYTES) {
       throw new CallException(
@@ -364,64 +354,30 @@ public final class OperatorCommands {
               .formatted(sizeBytes, SignedCommand.MAX_UNSIGNED_CHECK_BYTES));
     }
     operator.countDryRun(sizeBytes);
-    OperatorState operators = ledger.findOperatorState(signed.command().scope());
-    long position =
-        operators == null
-            ? Entry.NO_POSITION
-            : operators.findCommandPosition(signed.command().computeHash());
+    Runnable acknowledgement = () -> checkWithdrawalsAndAcknowledge(call, command);
+    checks.checkCommand(
+        call,
+        signed,
+        isSigned,
+        result -> {
+          requireUnexecuted(command, hash);
+          result.requireOrderable();
+          awaitSequenceCheck(
+              call,
+              command,
+              hash,
+              result.assessment.certifiedHeight(),
+              () -> awaitRetirementCheck(call, command, hash, acknowledgement));
+        });
+  }
+
+  private void requireUnexecuted(Command command, Hash hash) {
+    OperatorState operators = state.getLedger().findOperatorState(command.scope());
+    long position = operators == null ? Entry.NO_POSITION : operators.findCommandPosition(hash);
     if (position != Entry.NO_POSITION) {
       throw createRejection(
           new CommandError(
               ResultCode.SEQUENCE_USED, 0, "the command has executed at position=" + position));
-    }
-    checkCommand(signed, isSigned);
-  }
-
-  private void checkCommand(SignedCommand signed, boolean checkSignatures) {
-    CommandError error =
-        checkSignatures ? ledger.findCommandError(signed.toEncodedCommand()) : null;
-    if (error == null) {
-      // This comes first, because running the operations takes their memory.
-      String excess = pool.getStateCapacity().findRefusal(signed.command());
-      error =
-          excess != null
-              ? new CommandError(ResultCode.CAPACITY_EXCEEDED, 0, excess)
-              : OperationChecks.findError(ledger, signed.command());
-    }
-    if (error != null) {
-      throw createRejection(error);
-    }
-    long chainTimeMillis = Math.max(state.getChainTimeMillis(), state.getNetworkTimeMillis());
-    if (checkSignatures
-        && signed.command().hasExpired(state.getChainTimeMillis(), state.getNetworkTimeMillis())) {
-      requireExpiredInEveryChain(signed.command());
-      throw createRejection(
-          new CommandError(
-              ResultCode.COMMAND_EXPIRED,
-              0,
-              "expiry=%s, expected at least the chain time %s; propose the command again"
-                  .formatted(
-                      Instant.ofEpochMilli(signed.command().expiryMillis()),
-                      Instant.ofEpochMilli(chainTimeMillis))));
-    }
-    requireHandover(signed.command());
-    String refusal = pool.getLivenessCheck().findRefusal(signed.command());
-    if (refusal != null) {
-      throw new CallException(ErrorCode.COMMAND_REJECTED, refusal);
-    }
-  }
-
-  /**
-   * A region that is cut off may hold the command in a batch from before its expiry, which executes
-   * whenever it is ordered, unless the network time has passed the expiry.
-   */
-  private void requireExpiredInEveryChain(Command command) {
-    List<String> regions = state.listRegionsNotExecutedBeyond(command.getMaxTimestampMillis());
-    if (!regions.isEmpty() && state.getNetworkTimeMillis() <= command.expiryMillis()) {
-      throw new CallException(
-          ErrorCode.NOT_ORDERED,
-          "expiry=%s has passed, but the command may still execute from an earlier batch of regions=%s; withdraw it before you propose it again"
-              .formatted(Instant.ofEpochMilli(command.expiryMillis()), regions));
     }
   }
 
@@ -429,7 +385,7 @@ public final class OperatorCommands {
    * Returns the command's recent entry, else the one that took its last sequence number, if any.
    */
   private long findPosition(Command command, Hash hash) {
-    OperatorState operators = ledger.findOperatorState(command.scope());
+    OperatorState operators = state.getLedger().findOperatorState(command.scope());
     if (operators == null) {
       return Entry.NO_POSITION;
     }
@@ -439,7 +395,12 @@ public final class OperatorCommands {
         : operators.findCommandPosition(command.sequence() + command.sequenceCount() - 1);
   }
 
-  private void replyWithEntry(Call call, Command command, long position) {
+  /** Returns false, with no effect, unless the view has an outcome for {@code command}. */
+  private boolean tryReplyWithEntry(Call call, Command command, Hash hash) {
+    long position = findPosition(command, hash);
+    if (position == Entry.NO_POSITION) {
+      return false;
+    }
     steps.replyWithPage(
         call,
         page -> {
@@ -454,41 +415,6 @@ public final class OperatorCommands {
           }
           page.addRange(call.getFrame().getCallId(), position, List.of(entry));
         });
-  }
-
-  /**
-   * Removing a retiring member ends its handover. The failure is temporary, since the first call
-   * only asks the voters.
-   */
-  private void requireHandover(Command command) {
-    ClusterState cluster = ledger.findCluster(state.getClusterId());
-    if (cluster == null || !command.scope().equals(new Scope.RegionScope(cluster.getClusterId()))) {
-      return;
-    }
-    for (Operation operation : command.operations()) {
-      MemberState member =
-          operation instanceof MemberOperation.RemoveMember removal
-              ? cluster.findMemberByName(removal.name())
-              : null;
-      if (member != null
-          && member.getRole() == MemberRole.RETIRING
-          && !clusterStoresHistory.test(member.getName())) {
-        throw new CallException(
-            ErrorCode.CATCHING_UP,
-            "fewer than f + 1 voters confirm that they store the history of %s; keep its disk, and repeat the command after their backfill"
-                .formatted(member.getName()));
-      }
-    }
-  }
-
-  private static CallException createRejection(CommandError error) {
-    return new CallException(
-        Failure.newBuilder()
-            .setCode(ErrorCode.COMMAND_REJECTED)
-            .setResultCode(error.code().getNumber())
-            .setMessage(
-                "%s at operationIndex=%d: %s"
-                    .formatted(error.code().getName(), error.operationIndex(), error.detail()))
-            .build());
+    return true;
   }
 }

@@ -2,9 +2,12 @@ package io.kestrel.core.api.operator;
 
 import io.kestrel.core.api.call.Call;
 import io.kestrel.core.api.call.CallException;
+import io.kestrel.core.api.call.ExecutedState;
+import io.kestrel.core.api.call.StageQueries;
 import io.kestrel.core.api.read.ReadSteps;
 import io.kestrel.core.api.session.Permissions;
-import io.kestrel.ledger.Ledger;
+import io.kestrel.core.stage.ApiToExecution;
+import io.kestrel.ledger.Account;
 import io.kestrel.ledger.RegistryView;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.ListRegistry;
@@ -22,7 +25,7 @@ public final class RegistryReads {
 
   private static final long VIEW_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private final Ledger ledger;
+  private final ExecutedState state;
   private final ReadSteps steps;
   private final Scheduler scheduler;
   private volatile @Nullable RegistryView view;
@@ -30,8 +33,8 @@ public final class RegistryReads {
   private long viewNanos;
   private Cancellable viewRemoval = () -> {};
 
-  public RegistryReads(Ledger ledger, ReadSteps steps, Scheduler scheduler) {
-    this.ledger = ledger;
+  public RegistryReads(ExecutedState state, ReadSteps steps, Scheduler scheduler) {
+    this.state = state;
     this.steps = steps;
     this.scheduler = scheduler;
   }
@@ -41,27 +44,44 @@ public final class RegistryReads {
     ListRegistry query = call.getFrame().getListRegistry();
     Call.requireNonNegative("first_index", query.getFirstIndex());
     if (query.hasAccountId()) {
-      replyWithPage(call, RegistryPages.createPage(ledger.findAccount(query.getAccountId())));
-      return;
+      steps.execution.<@Nullable Account>ask(
+          call,
+          1,
+          execution -> execution.findAccount(query.getAccountId()),
+          account -> replyWithPage(call, RegistryPages.createPage(account)));
+    } else if (isViewCurrent()) {
+      listOnWorker(call, query);
+    } else {
+      steps.execution.ask(
+          call,
+          StageQueries.MAX_COST,
+          ApiToExecution::createRegistryView,
+          created -> {
+            setView(created);
+            listOnWorker(call, query);
+          });
     }
-    refreshView();
+  }
+
+  private void listOnWorker(Call call, ListRegistry query) {
     steps.runOnWorker(
         call,
         () -> RegistryPages.createPage(requireView(), query),
         page -> replyWithPage(call, page));
   }
 
-  private void refreshView() {
-    long nowNanos = scheduler.getMonotonicNanos();
-    if (view == null
-        || viewVersion != ledger.getMembershipVersion()
-        || nowNanos - viewNanos > VIEW_REFRESH_NANOS) {
-      view = ledger.createRegistryView();
-      viewVersion = ledger.getMembershipVersion();
-      viewNanos = nowNanos;
-      viewRemoval.cancel();
-      viewRemoval = scheduler.schedule(VIEW_RETENTION_NANOS, () -> view = null);
-    }
+  private boolean isViewCurrent() {
+    return view != null
+        && viewVersion == state.getLedger().getMembershipVersion()
+        && scheduler.getMonotonicNanos() - viewNanos <= VIEW_REFRESH_NANOS;
+  }
+
+  private void setView(RegistryView created) {
+    view = created;
+    viewVersion = state.getLedger().getMembershipVersion();
+    viewNanos = scheduler.getMonotonicNanos();
+    viewRemoval.cancel();
+    viewRemoval = scheduler.schedule(VIEW_RETENTION_NANOS, () -> view = null);
   }
 
   private RegistryView requireView() {

@@ -2,17 +2,16 @@ package io.kestrel.core.api.operator;
 
 import io.kestrel.core.api.call.Call;
 import io.kestrel.core.api.call.CallException;
+import io.kestrel.core.api.call.ExecutedState;
+import io.kestrel.core.api.call.StageQueries;
 import io.kestrel.core.api.session.Credential;
 import io.kestrel.core.api.session.Permissions;
 import io.kestrel.core.api.session.Principal;
-import io.kestrel.core.failover.CoordinatorMonitor;
-import io.kestrel.core.proposal.LocalAgreement;
-import io.kestrel.core.proposal.OrderingStatus;
-import io.kestrel.core.runtime.Environment;
-import io.kestrel.ledger.Ledger;
+import io.kestrel.core.stage.ApiToOrdering;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.MoveCoordinator;
 import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.runtime.Diagnostics;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -22,55 +21,46 @@ import java.util.stream.Stream;
  * limited, so it needs no approval.
  */
 public final class RoleMoves {
-  private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private static final long MAX_PREFERENCE_SECONDS = TimeUnit.DAYS.toSeconds(30);
 
-  private final int clusterId;
-  private final Ledger ledger;
-  private final LocalAgreement agreement;
-  private final CoordinatorMonitor coordinatorMonitor;
-  private final Environment environment;
-  private long nextHandoverNanos = Long.MIN_VALUE;
+  private final ExecutedState state;
+  private final StageQueries<ApiToOrdering> ordering;
+  private final Diagnostics diagnostics;
 
   public RoleMoves(
-      int clusterId,
-      Ledger ledger,
-      LocalAgreement agreement,
-      CoordinatorMonitor coordinatorMonitor,
-      Environment environment) {
-    this.clusterId = clusterId;
-    this.ledger = ledger;
-    this.agreement = agreement;
-    this.coordinatorMonitor = coordinatorMonitor;
-    this.environment = environment;
+      ExecutedState state, StageQueries<ApiToOrdering> ordering, Diagnostics diagnostics) {
+    this.state = state;
+    this.ordering = ordering;
+    this.diagnostics = diagnostics;
   }
 
   public void moveLeader(Call call, Permissions permissions) {
     Principal operator =
         requireOperatorOf(
             permissions,
-            List.of(Scope.NETWORK, new Scope.RegionScope(clusterId)),
+            List.of(Scope.NETWORK, new Scope.RegionScope(state.getClusterId())),
             "this region or the network");
-    OrderingStatus status = agreement.findStatus();
-    if (status != null
-        && status.leading()
-        && status.leader().equals(call.getFrame().getMoveLeader().getLeader())) {
-      long nowNanos = environment.scheduler().getMonotonicNanos();
-      if (nowNanos < nextHandoverNanos) {
-        throw new CallException(
-            ErrorCode.QUOTA_EXCEEDED, "this replica handed over less than 30 s ago; retry later");
-      }
-      nextHandoverNanos = nowNanos + MIN_INTERVAL_NANOS;
-      environment.diagnostics().recordEvent("leader_move_requested", "%s", operator.getName());
-      Call.changeReplicaState(agreement::handOverLeadership);
-    }
-    call.acknowledge();
+    String leaderName = call.getFrame().getMoveLeader().getLeader();
+    String operatorName = operator.getName();
+    ordering.ask(
+        call,
+        0,
+        target -> Call.changeReplicaState(() -> target.tryMoveLeader(leaderName, operatorName)),
+        isAllowed -> {
+          if (!isAllowed) {
+            throw new CallException(
+                ErrorCode.QUOTA_EXCEEDED,
+                "this replica handed over less than 30 s ago; retry later");
+          }
+          call.acknowledge();
+        });
   }
 
   public void moveCoordinator(Call call, Permissions permissions) {
     Principal operator = requireOperatorOf(permissions, List.of(Scope.NETWORK), "the network");
     MoveCoordinator move = call.getFrame().getMoveCoordinator();
-    List<Integer> clusterIds = ledger.getTopology().clusterIds();
+    List<Integer> clusterIds = state.getLedger().getTopology().clusterIds();
     if (!clusterIds.contains(move.getClusterId())) {
       throw new CallException(
           ErrorCode.NOT_FOUND,
@@ -82,19 +72,22 @@ public final class RoleMoves {
           ErrorCode.MALFORMED,
           "duration_seconds=%d, expected at most %d".formatted(seconds, MAX_PREFERENCE_SECONDS));
     }
-    environment
-        .diagnostics()
-        .recordEvent(
-            "coordinator_move_requested",
-            "clusterId=%d durationSeconds=%d %s",
-            move.getClusterId(),
-            seconds,
-            operator.getName());
-    Call.changeReplicaState(
-        () ->
-            coordinatorMonitor.preferCluster(
-                move.getClusterId(), TimeUnit.SECONDS.toNanos(seconds)));
-    call.acknowledge();
+    diagnostics.recordEvent(
+        "coordinator_move_requested",
+        "clusterId=%d durationSeconds=%d %s",
+        move.getClusterId(),
+        seconds,
+        operator.getName());
+    ordering.ask(
+        call,
+        0,
+        target ->
+            Call.changeReplicaState(
+                () -> {
+                  target.preferCoordinator(move.getClusterId(), TimeUnit.SECONDS.toNanos(seconds));
+                  return true;
+                }),
+        _ -> call.acknowledge());
   }
 
   private Principal requireOperatorOf(
@@ -102,8 +95,8 @@ public final class RoleMoves {
     Principal operator = permissions.requireOperator();
     boolean isListed =
         scopes.stream()
-            .flatMap(scope -> Stream.ofNullable(ledger.findOperatorState(scope)))
-            .flatMap(state -> state.operators().keys().stream())
+            .flatMap(scope -> Stream.ofNullable(state.getLedger().findOperatorState(scope)))
+            .flatMap(operators -> operators.operators().keys().stream())
             .anyMatch(
                 key ->
                     new Credential.OperatorCredential(key)

@@ -49,7 +49,7 @@ public final class ProofQueue {
   public record Context(
       Outbox outbox, CheckpointCertifier certifier, EntryStore store, Scheduler scheduler) {}
 
-  /** Chooses the thread of a step, and delivers its result on the replica thread. */
+  /** Chooses the thread of a step, and delivers its result on the API's thread. */
   public interface Prover {
     void runStep(boolean isRecent, Supplier<WorkerQueue.Result> work);
   }

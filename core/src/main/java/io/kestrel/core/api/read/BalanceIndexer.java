@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Has a worker keep the {@link BalanceIndex} near the ledger's end. It defers that while the ledger
- * grows fast and no read needs the index. Used on the replica thread.
+ * grows fast and no read needs the index. Used on the API's thread.
  */
 public final class BalanceIndexer {
   /** Well below {@link UndoBudget#MAX_UNDO_COUNT}, so reads can follow links over the lag. */

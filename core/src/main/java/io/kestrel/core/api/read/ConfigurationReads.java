@@ -3,11 +3,11 @@ package io.kestrel.core.api.read;
 import com.google.protobuf.ByteString;
 import io.kestrel.core.api.call.Call;
 import io.kestrel.core.api.call.CallException;
+import io.kestrel.core.api.call.ExecutedState;
 import io.kestrel.core.api.call.LedgerLookups;
 import io.kestrel.core.api.proof.ProofPage;
 import io.kestrel.core.api.session.Permissions;
 import io.kestrel.core.store.ConfigurationProofStore;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.AdditionProofs;
 import io.kestrel.protocol.api.ConfigurationProofs;
 import io.kestrel.protocol.api.ErrorCode;
@@ -23,12 +23,12 @@ public final class ConfigurationReads {
   private static final int READ_BLOCK_COUNT = 32;
 
   private final ConfigurationProofStore proofs;
-  private final Ledger ledger;
+  private final ExecutedState state;
   private final ReadSteps steps;
 
-  public ConfigurationReads(ConfigurationProofStore proofs, Ledger ledger, ReadSteps steps) {
+  public ConfigurationReads(ConfigurationProofStore proofs, ExecutedState state, ReadSteps steps) {
     this.proofs = proofs;
-    this.ledger = ledger;
+    this.state = state;
     this.steps = steps;
   }
 
@@ -37,7 +37,7 @@ public final class ConfigurationReads {
     GetConfigurationProofs read = call.getFrame().getGetConfigurationProofs();
     long firstEpoch = Call.requireNonNegative("first_epoch", read.getFirstEpoch());
     Configuration executed =
-        LedgerLookups.requireCluster(ledger, read.getClusterId()).findConfiguration();
+        LedgerLookups.requireCluster(state.getLedger(), read.getClusterId()).findConfiguration();
     long endEpoch = executed == null ? 0 : executed.epoch();
     steps.runOnWorker(
         call,
@@ -61,12 +61,15 @@ public final class ConfigurationReads {
                     .setAdditionProofs(AdditionProofs.newBuilder().addAllProofs(additions))));
   }
 
-  /** Returns the proof that execution has just stored, on the replica thread. */
-  public ConfigurationProofs readNewestProof(int clusterId, long endedEpoch) {
+  /** Returns the own cluster's stored proofs from {@code firstEpoch} up to the view's epoch. */
+  public ConfigurationProofs readNewProofs(long firstEpoch) {
+    int count = (int) Math.min(state.getEpoch() - firstEpoch, READ_BLOCK_COUNT);
     return ConfigurationProofs.newBuilder()
-        .setClusterId(clusterId)
+        .setClusterId(state.getClusterId())
         .addAllProofs(
-            proofs.read(clusterId, endedEpoch, 1).stream().map(FrameBytes::encode).toList())
+            proofs.read(state.getClusterId(), firstEpoch, count).stream()
+                .map(FrameBytes::encode)
+                .toList())
         .build();
   }
 

@@ -4,9 +4,7 @@ import io.kestrel.core.api.call.Call;
 import io.kestrel.core.api.call.CallException;
 import io.kestrel.core.api.call.ExecutedState;
 import io.kestrel.core.api.session.Permissions;
-import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.stage.DayHistory;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.GetClosedDay;
 import io.kestrel.protocol.entry.Entry;
@@ -14,12 +12,8 @@ import io.kestrel.protocol.receipt.ClosedDay;
 import java.time.LocalDate;
 
 /** Signs the positions of closed days. */
-public record DayReads(
-    ExecutedState state,
-    Ledger ledger,
-    CutExecutor executor,
-    StatementReads statements,
-    ReadSteps steps) {
+public record DayReads(ExecutedState state, StatementReads statements, ReadSteps steps) {
+
   public void getClosedDay(Call call, Permissions permissions) {
     permissions.requireAuthenticated();
     GetClosedDay read = call.getFrame().getGetClosedDay();
@@ -36,8 +30,8 @@ public record DayReads(
   }
 
   private ClosedDay requireClosedDay(LocalDate date, long size) {
-    DayHistory days = executor.getDayHistory();
-    if (!ledger.getRules().closesDays() || days.isUnrecorded(date.toEpochDay())) {
+    DayHistory days = state.getView().point().dayHistory();
+    if (!state.getLedger().getRules().closesDays() || days.isUnrecorded(date.toEpochDay())) {
       throw new CallException(
           ErrorCode.NOT_FOUND,
           "date=%s is not recorded, expected a day that began after rules version 2 was activated; read by position instead"

@@ -1,15 +1,16 @@
 package io.kestrel.core.api.read;
 
-import io.kestrel.ledger.Ledger;
+import io.kestrel.core.stage.ApiView;
 import io.kestrel.protocol.directory.DirectoryEntry;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The revisions of the directory that were read most recently, so that a download can end although
- * the directory changes. Runs on the replica thread.
+ * the directory changes. Runs on the API's thread.
  */
 final class DirectorySnapshots {
   /** Each has at most 256 KiB of references to shared entries. */
@@ -35,13 +36,25 @@ final class DirectorySnapshots {
   /** Least recently used first. */
   private final SequencedMap<Long, Snapshot> snapshotsByRevision = new LinkedHashMap<>();
 
-  /** Returns {@code preferredRevision} if it was current at {@code minSize} or later. */
-  Snapshot selectSnapshot(Ledger ledger, long ledgerSize, long preferredRevision, long minSize) {
+  /**
+   * Returns {@code preferredRevision} if it was current at {@code minSize} or later, else the
+   * revision of {@code view}, or null if that is not held.
+   */
+  @Nullable Snapshot findSnapshot(ApiView view, long preferredRevision, long minSize) {
     Snapshot preferred = preferredRevision == 0 ? null : snapshotsByRevision.get(preferredRevision);
-    Snapshot snapshot =
-        preferred != null && preferred.ledgerSize() >= minSize
-            ? preferred
-            : captureSnapshot(ledger, ledgerSize);
+    if (preferred != null && preferred.ledgerSize() >= minSize) {
+      return retainSnapshot(preferred);
+    }
+    Snapshot current = snapshotsByRevision.get(view.directoryRevision());
+    return current == null ? null : addSnapshot(view, current.entries());
+  }
+
+  /** Records that {@code entries} are the directory of {@code view}. */
+  Snapshot addSnapshot(ApiView view, List<DirectoryEntry> entries) {
+    return retainSnapshot(new Snapshot(view.directoryRevision(), view.ledger().getSize(), entries));
+  }
+
+  private Snapshot retainSnapshot(Snapshot snapshot) {
     snapshotsByRevision.putLast(snapshot.revision(), snapshot);
     if (snapshotsByRevision.size() > MAX_SNAPSHOT_COUNT) {
       snapshotsByRevision.pollFirstEntry();
@@ -51,14 +64,5 @@ final class DirectorySnapshots {
 
   void clear() {
     snapshotsByRevision.clear();
-  }
-
-  private Snapshot captureSnapshot(Ledger ledger, long ledgerSize) {
-    long revision = ledger.getDirectoryRevision();
-    Snapshot known = snapshotsByRevision.get(revision);
-    return new Snapshot(
-        revision,
-        ledgerSize,
-        known != null ? known.entries() : List.copyOf(ledger.listDirectoryEntries(0)));
   }
 }

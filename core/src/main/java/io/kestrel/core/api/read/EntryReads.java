@@ -2,12 +2,12 @@ package io.kestrel.core.api.read;
 
 import io.kestrel.core.api.call.Call;
 import io.kestrel.core.api.call.CallException;
+import io.kestrel.core.api.call.ExecutedState;
 import io.kestrel.core.api.call.LedgerLookups;
 import io.kestrel.core.api.proof.ProofPage;
 import io.kestrel.core.api.session.Permissions;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.ledger.Account;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.ledger.NetworkEpoch;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.GetEntries;
@@ -20,10 +20,11 @@ import io.kestrel.protocol.entry.TopologyEntry;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.receipt.FeedScan;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The reads that answer with entries and their proofs. */
 public final class EntryReads {
-  private final Ledger ledger;
+  private final ExecutedState state;
   private final EntryStore store;
   private final ReadSteps steps;
 
@@ -34,8 +35,8 @@ public final class EntryReads {
 
   private record LinkedEntryList(long newestPosition, LinkFollower follower) {}
 
-  public EntryReads(Ledger ledger, EntryStore store, ReadSteps steps) {
-    this.ledger = ledger;
+  public EntryReads(ExecutedState state, EntryStore store, ReadSteps steps) {
+    this.state = state;
     this.store = store;
     this.steps = steps;
   }
@@ -71,7 +72,7 @@ public final class EntryReads {
     permissions.requireAuthenticated();
     int firstEpoch = call.getFrame().getGetTopologyProof().getFirstNetworkEpoch();
     long[] positions =
-        ledger.getNetworkEpochs().stream()
+        state.getLedger().getNetworkEpochs().stream()
             .skip(Integer.toUnsignedLong(firstEpoch) + 1)
             .mapToLong(NetworkEpoch::startPosition)
             .toArray();
@@ -79,8 +80,11 @@ public final class EntryReads {
   }
 
   public void getLinkedEntries(Call call, Permissions permissions) {
+    selectList(call, permissions, list -> replyWithList(call, permissions, list));
+  }
+
+  private void replyWithList(Call call, Permissions permissions, LinkedEntryList list) {
     GetLinkedEntries read = call.getFrame().getGetLinkedEntries();
-    LinkedEntryList list = selectList(read, permissions);
     long newestPosition =
         read.hasNewestPosition()
             ? requirePosition("newest_position", read.getNewestPosition())
@@ -132,24 +136,30 @@ public final class EntryReads {
 
   private void admitFeedRead(int bankId, Permissions permissions) {
     permissions.requireBankReader(bankId);
-    var _ = LedgerLookups.requireBank(ledger, bankId);
+    var _ = LedgerLookups.requireBank(state.getLedger(), bankId);
   }
 
-  private LinkedEntryList selectList(GetLinkedEntries read, Permissions permissions) {
-    return switch (read.getListCase()) {
-      case ACCOUNT_ID -> selectStatement(read.getAccountId(), permissions);
-      case BANK_ID -> selectFeed(read.getBankId(), permissions);
-      case MEMBERSHIP_CLUSTER_ID -> selectEpochs(read.getMembershipClusterId(), permissions);
+  private void selectList(Call call, Permissions permissions, Consumer<LinkedEntryList> step) {
+    GetLinkedEntries read = call.getFrame().getGetLinkedEntries();
+    switch (read.getListCase()) {
+      case ACCOUNT_ID ->
+          steps.queryAccount(
+              call,
+              read.getAccountId(),
+              permissions,
+              account -> step.accept(createStatementList(account)));
+      case BANK_ID -> selectFeed(call, read.getBankId(), permissions, step);
+      case MEMBERSHIP_CLUSTER_ID ->
+          step.accept(selectEpochs(read.getMembershipClusterId(), permissions));
       case LIST_NOT_SET ->
           throw new CallException(
               ErrorCode.MALFORMED,
               "list is not set, expected account_id, bank_id or membership_cluster_id");
-    };
+    }
   }
 
-  private LinkedEntryList selectStatement(long accountId, Permissions permissions) {
-    Account account = LedgerLookups.requireAccount(ledger, accountId);
-    permissions.requireBankReader(account.bankId());
+  private static LinkedEntryList createStatementList(Account account) {
+    long accountId = account.number();
     return new LinkedEntryList(
         account.lastPosition(),
         (position, entry) -> {
@@ -160,10 +170,23 @@ public final class EntryReads {
         });
   }
 
-  private LinkedEntryList selectFeed(int bankId, Permissions permissions) {
+  private void selectFeed(
+      Call call, int bankId, Permissions permissions, Consumer<LinkedEntryList> step) {
     admitFeedRead(bankId, permissions);
+    if (call.getFrame().getGetLinkedEntries().hasNewestPosition()) {
+      step.accept(createFeedList(bankId, Entry.NO_POSITION));
+    } else {
+      steps.execution.ask(
+          call,
+          1,
+          execution -> execution.getLastBankPosition(bankId),
+          position -> step.accept(createFeedList(bankId, position)));
+    }
+  }
+
+  private static LinkedEntryList createFeedList(int bankId, long newestPosition) {
     return new LinkedEntryList(
-        ledger.getLastBankPosition(bankId),
+        newestPosition,
         (position, entry) -> {
           if (entry instanceof TransferEntry transfer && transfer.isInFeed(bankId)) {
             return transfer.getPreviousInFeed(position, bankId);
@@ -176,7 +199,7 @@ public final class EntryReads {
   private LinkedEntryList selectEpochs(int clusterId, Permissions permissions) {
     permissions.requireOperatorOrAuditor();
     return new LinkedEntryList(
-        LedgerLookups.requireCluster(ledger, clusterId).getEpochStartPosition(),
+        LedgerLookups.requireCluster(state.getLedger(), clusterId).getEpochStartPosition(),
         (position, entry) ->
             switch (entry) {
               case MembershipEntry change when change.origin().clusterId() == clusterId ->
@@ -187,10 +210,10 @@ public final class EntryReads {
   }
 
   private long requirePosition(String name, long position) {
-    if (Call.requireNonNegative(name, position) >= ledger.getSize()) {
+    if (Call.requireNonNegative(name, position) >= state.getSize()) {
       throw new CallException(
           ErrorCode.NOT_FOUND,
-          "%s=%d, expected below ledgerSize=%d".formatted(name, position, ledger.getSize()));
+          "%s=%d, expected below ledgerSize=%d".formatted(name, position, state.getSize()));
     }
     return position;
   }

@@ -5,15 +5,14 @@ import io.kestrel.core.api.call.ExecutedState;
 import io.kestrel.core.api.call.LedgerLookups;
 import io.kestrel.core.api.session.Permissions;
 import io.kestrel.ledger.Bank;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.receipt.IdentityStatement;
 
 /** Signs a bank's migration and key policy. */
-public record IdentityReads(ExecutedState state, Ledger ledger, StatementReads statements) {
+public record IdentityReads(ExecutedState state, StatementReads statements) {
   public void getIdentity(Call call, Permissions permissions) {
     int bankId = call.getFrame().getGetIdentity().getBankId();
     permissions.requireBankReader(bankId);
-    Bank bank = LedgerLookups.requireBank(ledger, bankId);
+    Bank bank = LedgerLookups.requireBank(state.getLedger(), bankId);
     // A migration sets both positions, and an admission only the first.
     boolean startedMigrated = bank.hasStartedMigrated();
     statements.replySigned(
@@ -25,6 +24,6 @@ public record IdentityReads(ExecutedState state, Ledger ledger, StatementReads s
             call.getFrame().getMinSize(),
             startedMigrated ? 0 : bank.migrationPosition(),
             bank.keyPolicy(),
-            ledger.getRules().version()));
+            state.getLedger().getRules().version()));
   }
 }

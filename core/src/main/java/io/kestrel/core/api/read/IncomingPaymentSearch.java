@@ -5,9 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.core.api.call.Call;
 import io.kestrel.core.api.proof.ProofPage;
 import io.kestrel.core.store.EntryStore;
-import io.kestrel.ledger.Account;
 import io.kestrel.ledger.Bank;
-import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.LedgerView;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TransferEntry;
@@ -38,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 record IncomingPaymentSearch(
     Call call,
-    Ledger ledger,
+    LedgerView ledger,
     EntryStore store,
     ReadSteps steps,
     long ledgerSize,
@@ -104,7 +103,11 @@ record IncomingPaymentSearch(
           TransferKey nextKey = path.contains(entry) ? null : findNextKey(entry);
           path.add(entry);
           if (nextKey == null) {
-            onFound.accept(isIncoming(entry) && isOnePayment(path) ? position : Entry.NO_POSITION);
+            checkIncoming(
+                entry,
+                isIncoming ->
+                    onFound.accept(
+                        isIncoming && isOnePayment(path) ? position : Entry.NO_POSITION));
           } else {
             positionFinder.accept(
                 List.of(nextKey), positions -> followPath(positions[0], path, onFound));
@@ -124,15 +127,21 @@ record IncomingPaymentSearch(
         : TransferKey.create(entry.bankId(), targetId);
   }
 
-  private boolean isIncoming(TransferEntry entry) {
+  private void checkIncoming(TransferEntry entry, Consumer<Boolean> onChecked) {
     if (entry.hasCreditCopy()) {
-      Account account = requireNonNull(ledger.findAccount(entry.transfer().payeeAccount()));
-      return account.bankId() == payeeBankId;
+      long accountId = entry.transfer().payeeAccount();
+      steps.execution.ask(
+          call,
+          1,
+          execution -> requireNonNull(execution.findAccount(accountId)),
+          account -> onChecked.accept(account.bankId() == payeeBankId));
+    } else {
+      onChecked.accept(
+          (entry.result() == ResultCode.RESERVED
+                  || (entry.result() == ResultCode.OK
+                      && entry.transfer().getKind() == TransferKind.PAYMENT))
+              && entry.getPayeeBankId() == payeeBankId);
     }
-    return (entry.result() == ResultCode.RESERVED
-            || (entry.result() == ResultCode.OK
-                && entry.transfer().getKind() == TransferKind.PAYMENT))
-        && entry.getPayeeBankId() == payeeBankId;
   }
 
   /** Returns whether no duplicate on {@code path} can be a conflict with its last entry. */

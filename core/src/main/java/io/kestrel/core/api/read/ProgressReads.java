@@ -1,18 +1,17 @@
 package io.kestrel.core.api.read;
 
 import io.kestrel.core.api.call.Call;
+import io.kestrel.core.api.call.CallException;
 import io.kestrel.core.api.call.ExecutedState;
 import io.kestrel.core.api.call.Failures;
 import io.kestrel.core.api.session.Permissions;
-import io.kestrel.core.chain.ChainStore;
-import io.kestrel.core.proposal.LocalAgreement;
-import io.kestrel.core.proposal.ReadBarriers;
+import io.kestrel.core.stage.ApiToOrdering;
 import io.kestrel.protocol.api.ConfirmProgress;
 import io.kestrel.protocol.api.ErrorCode;
-import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.receipt.ProgressStatement;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Signs the {@link ProgressStatement}s from which a client learns that a read is current.
@@ -27,23 +26,14 @@ public final class ProgressReads {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final ExecutedState state;
-  private final ChainStore chains;
-  private final LocalAgreement agreement;
-  private final ReadBarriers barriers;
+
   private final StatementReads statements;
   private final ReadSteps steps;
 
-  public ProgressReads(
-      ExecutedState state,
-      ChainStore chains,
-      LocalAgreement agreement,
-      ReadBarriers barriers,
-      StatementReads statements,
-      ReadSteps steps) {
+  public ProgressReads(ExecutedState state, StatementReads statements, ReadSteps steps) {
+
     this.state = state;
-    this.chains = chains;
-    this.agreement = agreement;
-    this.barriers = barriers;
+
     this.statements = statements;
     this.steps = steps;
   }
@@ -53,8 +43,21 @@ public final class ProgressReads {
     ConfirmProgress request = call.getFrame().getConfirmProgress();
     Hash nonce = Call.decodeField("nonce", request.getNonce(), Hash::decode);
     var _ = state.requireConfiguration();
-    long height = getNewestHeader().height() + 1;
-    barriers.requestHeight(height);
+    // A pushed status could predate a lock that this replica held when the call arrived.
+    steps.ordering.<@Nullable Long>ask(
+        call,
+        0,
+        ApiToOrdering::requestReadBarrier,
+        height -> {
+          if (height == null) {
+            throw new CallException(
+                ErrorCode.BEHIND, "this replica holds no chain of its cluster; ask again");
+          }
+          signAfterExecution(call, nonce, height);
+        });
+  }
+
+  private void signAfterExecution(Call call, Hash nonce, long height) {
     steps.awaitCondition(
         call,
         () -> state.getExecutedHeight() >= height,
@@ -74,11 +77,5 @@ public final class ProgressReads {
                     state.getSize(),
                     /* isDrained= */ true,
                     /* isMonotonic= */ false)));
-  }
-
-  /** Returns the highest batch of the own chain that this replica holds or has voted to commit. */
-  private BatchHeader getNewestHeader() {
-    BatchHeader locked = agreement.findLockedHeader();
-    return locked != null ? locked : chains.getChain(state.getClusterId()).getTip().header();
   }
 }

@@ -3,33 +3,62 @@ package io.kestrel.core.api.read;
 import io.kestrel.core.api.call.Call;
 import io.kestrel.core.api.call.CallException;
 import io.kestrel.core.api.call.ReadQuota;
+import io.kestrel.core.api.call.StageQueries;
 import io.kestrel.core.api.session.Permissions;
 import io.kestrel.core.api.session.Principal;
 import io.kestrel.core.runtime.TokenBucket;
+import io.kestrel.core.stage.ApiToExecution;
 import io.kestrel.ledger.Account;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
-import io.kestrel.protocol.api.GetLinkedEntries;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Charges each read to a quota on arrival, so that a refusal waits for nothing. */
 public final class ReadAdmission {
-  /** Keeps the reads of all principals together below a third of the replica thread. */
+  private static final int NO_BANK = -1;
+
+  /** Keeps the reads of all principals together below a third of the API's thread. */
   static final int MAX_READS_PER_SECOND = 8_000;
 
-  private final Ledger ledger;
+  private final StageQueries<ApiToExecution> execution;
   private final TokenBucket reads;
 
-  public ReadAdmission(Ledger ledger, Scheduler scheduler) {
-    this.ledger = ledger;
+  public ReadAdmission(StageQueries<ApiToExecution> execution, Scheduler scheduler) {
+    this.execution = execution;
     this.reads = new TokenBucket(scheduler, MAX_READS_PER_SECOND);
   }
 
-  /** Sets the quota of {@code call}, or throws {@link CallException}. It authorizes nothing. */
-  public void admitRead(Call call, Permissions permissions) {
-    ReadQuota quota = selectQuota(call, permissions);
+  /**
+   * Sets the quota of {@code call} and runs {@code step}, or fails the call. It authorizes nothing.
+   * Where several principals share a session, the read of an account first waits for its owner.
+   */
+  public void admitRead(Call call, Permissions permissions, Runnable step) {
+    Principal anyPrincipal = permissions.requireAny(call);
+    Long accountId = findAccountId(call.getFrame());
+    if (accountId == null || permissions.principals().size() == 1) {
+      chargeRead(call, permissions, findBankId(call.getFrame()));
+      step.run();
+      return;
+    }
+    ReadQuota holder = anyPrincipal.sharedReads;
+    holder.holdCall(call);
+    call.setOnFinished(() -> holder.releaseCall(call));
+    execution.<@Nullable Account>ask(
+        call,
+        1,
+        target -> target.findAccount(accountId),
+        account -> {
+          call.setOnFinished(() -> {});
+          holder.releaseCall(call);
+          chargeRead(call, permissions, account == null ? NO_BANK : account.bankId());
+          step.run();
+        });
+  }
+
+  private void chargeRead(Call call, Permissions permissions, int bankId) {
+    ReadQuota quota = selectQuota(call, permissions, bankId);
     quota.countRead();
     if (permissions.operator() == null && !reads.tryAcquire() && !quota.tryCountGuaranteedRead()) {
       throw new CallException(
@@ -41,7 +70,7 @@ public final class ReadAdmission {
     call.setQuota(quota);
   }
 
-  private ReadQuota selectQuota(Call call, Permissions permissions) {
+  private static ReadQuota selectQuota(Call call, Permissions permissions, int bankId) {
     ClientFrame frame = call.getFrame();
     Principal anyPrincipal = permissions.requireAny(call);
     return switch (frame.getCallCase()) {
@@ -60,36 +89,40 @@ public final class ReadAdmission {
           LIST_REGISTRY ->
           Objects.requireNonNullElse(permissions.operator(), anyPrincipal).ownReads;
       default ->
-          Objects.requireNonNullElse(permissions.findBankReader(findBankId(frame)), anyPrincipal)
-              .ownReads;
+          Objects.requireNonNullElse(permissions.findBankReader(bankId), anyPrincipal).ownReads;
     };
   }
 
-  /** Returns the bank whose data {@code frame} asks for, or -1. */
-  private int findBankId(ClientFrame frame) {
+  /** Returns the bank that {@code frame} names, or {@link #NO_BANK}. */
+  private static int findBankId(ClientFrame frame) {
     return switch (frame.getCallCase()) {
       case FIND_TRANSFERS -> frame.getFindTransfers().getBankId();
       case GET_IDENTITY -> frame.getGetIdentity().getBankId();
       case SCAN_FEED -> frame.getScanFeed().getBankId();
       case SUBSCRIBE -> frame.getSubscribe().getBankId();
       case GET_ENTRIES ->
-          frame.getGetEntries().hasBankId() ? frame.getGetEntries().getBankId() : -1;
+          frame.getGetEntries().hasBankId() ? frame.getGetEntries().getBankId() : NO_BANK;
       case GET_CLOSED_DAY ->
-          frame.getGetClosedDay().hasBankId() ? frame.getGetClosedDay().getBankId() : -1;
+          frame.getGetClosedDay().hasBankId() ? frame.getGetClosedDay().getBankId() : NO_BANK;
       case FIND_SETTLEMENT ->
-          frame.getFindSettlement().hasBankId() ? frame.getFindSettlement().getBankId() : -1;
-      case SCAN_STATEMENT -> findOwnerId(frame.getScanStatement().getAccountId());
-      case GET_BALANCE -> findOwnerId(frame.getGetBalance().getAccountId());
-      case GET_LINKED_ENTRIES -> {
-        GetLinkedEntries read = frame.getGetLinkedEntries();
-        yield read.hasBankId() ? read.getBankId() : findOwnerId(read.getAccountId());
-      }
-      default -> -1;
+          frame.getFindSettlement().hasBankId() ? frame.getFindSettlement().getBankId() : NO_BANK;
+      case GET_LINKED_ENTRIES ->
+          frame.getGetLinkedEntries().hasBankId()
+              ? frame.getGetLinkedEntries().getBankId()
+              : NO_BANK;
+      default -> NO_BANK;
     };
   }
 
-  private int findOwnerId(long accountId) {
-    Account account = ledger.findAccount(accountId);
-    return account == null ? -1 : account.bankId();
+  private static @Nullable Long findAccountId(ClientFrame frame) {
+    return switch (frame.getCallCase()) {
+      case SCAN_STATEMENT -> frame.getScanStatement().getAccountId();
+      case GET_BALANCE -> frame.getGetBalance().getAccountId();
+      case GET_LINKED_ENTRIES ->
+          frame.getGetLinkedEntries().hasAccountId()
+              ? Long.valueOf(frame.getGetLinkedEntries().getAccountId())
+              : null;
+      default -> null;
+    };
   }
 }

@@ -5,13 +5,19 @@ import io.kestrel.core.api.call.Call;
 import io.kestrel.core.api.call.CallException;
 import io.kestrel.core.api.call.ExecutedState;
 import io.kestrel.core.api.call.Failures;
+import io.kestrel.core.api.call.LedgerLookups;
+import io.kestrel.core.api.call.StageQueries;
 import io.kestrel.core.api.call.WorkerQueue;
 import io.kestrel.core.api.checkpoint.CheckpointCertifier;
 import io.kestrel.core.api.checkpoint.WaitList;
 import io.kestrel.core.api.proof.ProofPage;
+import io.kestrel.core.api.session.Permissions;
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.stage.ApiToExecution;
+import io.kestrel.core.stage.ApiToOrdering;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.EntryTask;
+import io.kestrel.ledger.Account;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.ProvenEntries;
@@ -27,10 +33,18 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** The asynchronous steps of a read: waiting for execution or a checkpoint, and using a worker. */
+/** The asynchronous steps of a read: queries, waits for a cut or a checkpoint, and workers. */
 public final class ReadSteps {
   static final long WAIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  public final StageQueries<ApiToOrdering> ordering;
+
+  /**
+   * When a result arrives, {@link ExecutedState} has the view of exactly the state that was read.
+   */
+  public final StageQueries<ApiToExecution> execution;
 
   private final ExecutedState state;
   private final CheckpointCertifier certifier;
@@ -40,16 +54,44 @@ public final class ReadSteps {
 
   public ReadSteps(
       ExecutedState state,
+      StageQueries<ApiToOrdering> ordering,
+      StageQueries<ApiToExecution> execution,
       CheckpointCertifier certifier,
       EntryStore store,
       Environment environment) {
     this.state = state;
+    this.ordering = ordering;
+    this.execution = execution;
     this.certifier = certifier;
     this.store = store;
     this.scheduler = environment.scheduler();
   }
 
-  public void onExecutionAdvanced() {
+  /** Passes on the current state of an account that {@code permissions} may read. */
+  public void queryAccount(
+      Call call, long accountId, Permissions permissions, Consumer<Account> step) {
+    execution.ask(
+        call,
+        1,
+        target -> LedgerLookups.requireAccount(target, accountId),
+        account -> {
+          permissions.requireBankReader(account.bankId());
+          step.accept(account);
+        });
+  }
+
+  /** Passes on the current states of those of the accounts that exist. */
+  void queryAccounts(Call call, List<Long> accountIds, Consumer<List<Account>> step) {
+    execution.ask(
+        call,
+        accountIds.size(),
+        target ->
+            accountIds.stream().flatMap(id -> Stream.ofNullable(target.findAccount(id))).toList(),
+        step);
+  }
+
+  /** Called after each view, and after any other event that an awaited condition depends on. */
+  public void recheckConditions() {
     if (!executionWaits.isEmpty()) {
       executionWaits.release(state);
     }
@@ -71,7 +113,9 @@ public final class ReadSteps {
         step);
   }
 
-  /** Runs {@code step} now if {@code condition} holds, or else after the cut that makes it hold. */
+  /**
+   * Runs {@code step} now if {@code condition} holds, or else at the first recheck that it passes.
+   */
   public void awaitCondition(
       Call call,
       BooleanSupplier condition,
@@ -88,44 +132,6 @@ public final class ReadSteps {
           timeoutFailure,
           _ -> step.run());
     }
-  }
-
-  /** Like {@link #awaitCondition}, for a condition that can come to hold while no cut executes. */
-  public void pollCondition(
-      Call call,
-      BooleanSupplier condition,
-      long timeoutNanos,
-      Supplier<Failure> timeoutFailure,
-      Runnable step) {
-    if (condition.getAsBoolean()) {
-      step.run();
-      return;
-    }
-    this.<ExecutedState>awaitWithTimeout(
-        call,
-        callback -> {
-          WaitList<ExecutedState> waits = new WaitList<>();
-          scheduleRelease(waits);
-          return waits.add(_ -> condition.getAsBoolean(), callback);
-        },
-        timeoutNanos,
-        timeoutFailure,
-        _ -> step.run());
-  }
-
-  public void runAfterTick(Runnable task) {
-    scheduler.schedule(Scheduler.TICK_NANOS, task);
-  }
-
-  private void scheduleRelease(WaitList<ExecutedState> waits) {
-    scheduler.schedule(
-        Scheduler.TICK_NANOS,
-        () -> {
-          waits.release(state);
-          if (!waits.isEmpty()) {
-            scheduleRelease(waits);
-          }
-        });
   }
 
   /**

@@ -8,9 +8,7 @@ import io.kestrel.core.api.session.Permissions;
 import io.kestrel.core.stage.IndexCoverage;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.TransferIdIndex;
-import io.kestrel.ledger.Account;
 import io.kestrel.ledger.Bank;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.FindSettlement;
@@ -25,18 +23,18 @@ import io.kestrel.protocol.transfer.TransferKey;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Answers a {@link SettlementQuery} from the ID index, which has the keys of all regions. */
 public record SettlementLookups(
     ExecutedState state,
-    Ledger ledger,
     EntryStore store,
-    TransferIdIndex index,
-    Supplier<IndexCoverage> coverage,
+    IdLookups ids,
     StatementReads statements,
     ReadSteps steps) {
   public void findSettlement(Call call, Permissions permissions) {
@@ -102,7 +100,7 @@ public record SettlementLookups(
       }
       findPosition(
           TransferKey.createReservationEndKey(namedPosition),
-          coverage.get().isCompleteAfter(namedPosition),
+          coverage -> coverage.isCompleteAfter(namedPosition),
           position -> reply(isInPrefix(position) ? position : Entry.NO_POSITION));
     }
 
@@ -133,8 +131,9 @@ public record SettlementLookups(
       int returnIndex = minCount + Math.min(minCount, (maxCount - minCount) / 2);
       findPosition(
           TransferKey.createReturnKey(bankId, namedPosition, returnIndex),
-          coverage.get().isCompleteAfter(namedPosition)
-              || coverage.get().isComplete(ledger.findBank(bankId)),
+          coverage ->
+              coverage.isCompleteAfter(namedPosition)
+                  || coverage.isComplete(state.getLedger().findBank(bankId)),
           position -> {
             if (isInPrefix(position)) {
               searchReturns(bankId, returnIndex + 1, maxCount, position);
@@ -155,7 +154,7 @@ public record SettlementLookups(
               : Entry.NO_POSITION;
       findPosition(
           TransferKey.create(terms.submitterBankId(), terms.id()),
-          coverage.get().isComplete(ledger.findBank(terms.submitterBankId())),
+          coverage -> coverage.isComplete(state.getLedger().findBank(terms.submitterBankId())),
           position -> {
             if (TransferIdIndex.isAbsent(position)) {
               reply(absentAnswer);
@@ -163,24 +162,25 @@ public record SettlementLookups(
               steps.runOnWorker(
                   call,
                   () -> readMatchingEntry(position, terms),
-                  entry -> {
-                    entry.ifPresent(
-                        found ->
-                            requireParty(
-                                (Group) found.transfer().action(), terms.submitterBankId()));
-                    if (entry.isPresent() && isInPrefix(position)) {
-                      reply(position);
-                    } else {
-                      // A failure beyond the prefix leaves an expired group expired.
-                      boolean isSettled =
-                          entry
-                              .filter(found -> found.result() == ResultCode.GROUP_SETTLED)
-                              .isPresent();
-                      reply(isSettled ? Entry.NO_POSITION : absentAnswer);
-                    }
-                  });
+                  entry ->
+                      entry.ifPresentOrElse(
+                          found ->
+                              requireParty(
+                                  (Group) found.transfer().action(),
+                                  terms.submitterBankId(),
+                                  () -> replyWithGroup(found, position, absentAnswer)),
+                          () -> reply(absentAnswer)));
             }
           });
+    }
+
+    private void replyWithGroup(TransferEntry group, long position, long absentAnswer) {
+      if (isInPrefix(position)) {
+        reply(position);
+      } else {
+        // A failure beyond the prefix leaves an expired group expired.
+        reply(group.result() == ResultCode.GROUP_SETTLED ? Entry.NO_POSITION : absentAnswer);
+      }
     }
 
     private Optional<TransferEntry> readMatchingEntry(
@@ -195,17 +195,29 @@ public record SettlementLookups(
     }
 
     /** The caller knows the terms. It may be a signer whose signature the submitter left out. */
-    private void requireParty(Group group, int submitterBankId) {
-      if (!permissions.mayReadBank(submitterBankId)
-          && group.coSignatures().stream()
-              .noneMatch(signer -> permissions.mayReadBank(signer.bankId()))
-          && group.legs().stream()
-              .noneMatch(
-                  leg -> ownsAccount(leg.payerAccount()) || ownsAccount(leg.payeeAccount()))) {
-        throw new CallException(
-            ErrorCode.PERMISSION_DENIED,
-            "this call needs a bank that signed the group, or has an account in one of its legs");
+    private void requireParty(Group group, int submitterBankId, Runnable step) {
+      if (permissions.mayReadBank(submitterBankId)
+          || group.coSignatures().stream()
+              .anyMatch(signer -> permissions.mayReadBank(signer.bankId()))) {
+        step.run();
+        return;
       }
+      List<Long> accountIds =
+          group.legs().stream()
+              .flatMap(leg -> Stream.of(leg.payerAccount(), leg.payeeAccount()))
+              .toList();
+      steps.queryAccounts(
+          call,
+          accountIds,
+          accounts -> {
+            if (accounts.stream().noneMatch(account -> permissions.mayReadBank(account.bankId()))) {
+              throw new CallException(
+                  ErrorCode.PERMISSION_DENIED,
+                  "this call needs a bank that signed the group, or has an account in one of its"
+                      + " legs");
+            }
+            step.run();
+          });
     }
 
     private IncomingPaymentSearch createSearch(int payeeBankId) {
@@ -215,11 +227,17 @@ public record SettlementLookups(
             "payeeBankId=" + payeeBankId + ", expected the caller's bank");
       }
       return new IncomingPaymentSearch(
-          call, ledger, store, steps, ledgerSize, payeeBankId, this::findPrefixPositions);
+          call,
+          state.getLedger(),
+          store,
+          steps,
+          ledgerSize,
+          payeeBankId,
+          this::findPrefixPositions);
     }
 
     private List<Integer> listBankIds(int firstBankId) {
-      return ledger.listBanks().stream()
+      return state.getLedger().listBanks().stream()
           .map(Bank::bankId)
           .filter(bankId -> bankId >= firstBankId)
           .sorted()
@@ -229,19 +247,12 @@ public record SettlementLookups(
     private void findPrefixPositions(List<TransferKey> keys, Consumer<long[]> onFound) {
       findPositions(
           keys,
-          keys.stream()
-              .map(key -> coverage.get().isComplete(ledger.findBank(key.bankId())))
-              .toList(),
+          (coverage, key) -> coverage.isComplete(state.getLedger().findBank(key.bankId())),
           positions ->
               onFound.accept(
                   LongStream.of(positions)
                       .map(position -> isInPrefix(position) ? position : Entry.NO_POSITION)
                       .toArray()));
-    }
-
-    private boolean ownsAccount(long accountId) {
-      Account account = ledger.findAccount(accountId);
-      return account != null && permissions.mayReadBank(account.bankId());
     }
 
     private boolean isInPrefix(long position) {
@@ -253,38 +264,38 @@ public record SettlementLookups(
      *
      * @param isAbsenceCertain whether the index covers every entry that can record {@code key}
      */
-    private void findPosition(TransferKey key, boolean isAbsenceCertain, LongConsumer onFound) {
+    private void findPosition(
+        TransferKey key, Predicate<IndexCoverage> isAbsenceCertain, LongConsumer onFound) {
       findPositions(
-          List.of(key), List.of(isAbsenceCertain), positions -> onFound.accept(positions[0]));
+          List.of(key),
+          (coverage, _) -> isAbsenceCertain.test(coverage),
+          positions -> onFound.accept(positions[0]));
     }
 
     private void findPositions(
-        List<TransferKey> keys, List<Boolean> absenceCertainties, Consumer<long[]> onFound) {
-      requireIndexed(coverage.get().isOwnClusterComplete());
-      Consumer<long[]> finish =
-          positions -> {
-            for (int keyIndex = 0; keyIndex < positions.length; keyIndex++) {
-              requireIndexed(
-                  TransferIdIndex.hasPosition(positions[keyIndex])
-                      || (absenceCertainties.get(keyIndex)
-                          && TransferIdIndex.isAbsent(positions[keyIndex])));
-            }
-            onFound.accept(positions);
-          };
-      steps.runOnWorker(
+        List<TransferKey> keys,
+        BiPredicate<IndexCoverage, TransferKey> isAbsenceCertain,
+        Consumer<long[]> onFound) {
+      ids.queryCoverage(
           call,
-          () -> index.findPositions(keys),
-          positions -> {
-            if (TransferIdIndex.hasUnresolved(positions)) {
-              index.resolvePositions(
-                  getQueueId(),
-                  keys,
-                  positions,
-                  call::isOpen,
-                  () -> call.runStep(() -> finish.accept(positions)));
-            } else {
-              finish.accept(positions);
-            }
+          coverage -> {
+            requireIndexed(coverage.isOwnClusterComplete());
+            // Only now are the view's banks of the coverage's state.
+            List<Boolean> absenceCertainties =
+                keys.stream().map(key -> isAbsenceCertain.test(coverage, key)).toList();
+            ids.findPositions(
+                call,
+                getQueueId(),
+                keys,
+                positions -> {
+                  for (int keyIndex = 0; keyIndex < positions.length; keyIndex++) {
+                    requireIndexed(
+                        TransferIdIndex.hasPosition(positions[keyIndex])
+                            || (TransferIdIndex.isAbsent(positions[keyIndex])
+                                && absenceCertainties.get(keyIndex)));
+                  }
+                  onFound.accept(positions);
+                });
           });
     }
 

@@ -3,7 +3,6 @@ package io.kestrel.core.api.read;
 import io.kestrel.core.api.call.Call;
 import io.kestrel.core.api.call.CallException;
 import io.kestrel.core.api.call.ExecutedState;
-import io.kestrel.core.api.call.LedgerLookups;
 import io.kestrel.core.api.checkpoint.StatementSigner;
 import io.kestrel.core.api.proof.ProofPage;
 import io.kestrel.core.api.session.Permissions;
@@ -11,7 +10,6 @@ import io.kestrel.core.api.session.Principal;
 import io.kestrel.core.store.BalanceIndex;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.ledger.Account;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.GetBalance;
 import io.kestrel.protocol.api.GetBalances;
@@ -38,7 +36,6 @@ public final class StatementReads {
   private record PastBalance(Account account, long balance, long heldAmount, long lastPosition) {}
 
   private final ExecutedState state;
-  private final Ledger ledger;
   private final EntryStore store;
   private final BalanceIndexer indexer;
   private final BalanceIndex index;
@@ -47,13 +44,11 @@ public final class StatementReads {
 
   public StatementReads(
       ExecutedState state,
-      Ledger ledger,
       EntryStore store,
       BalanceIndexer indexer,
       StatementSigner signer,
       ReadSteps steps) {
     this.state = state;
-    this.ledger = ledger;
     this.store = store;
     this.indexer = indexer;
     this.index = indexer.getIndex();
@@ -72,13 +67,19 @@ public final class StatementReads {
   public void getBalance(Call call, Permissions permissions) {
     GetBalance read = call.getFrame().getGetBalance();
     long size = Call.requireNonNegative("ledger_size", read.getLedgerSize());
-    steps.awaitExecution(call, size, 0, () -> readBalance(call, permissions, read));
+    steps.awaitExecution(
+        call,
+        size,
+        0,
+        () ->
+            steps.queryAccount(
+                call,
+                read.getAccountId(),
+                permissions,
+                account -> readBalance(call, account, size)));
   }
 
-  private void readBalance(Call call, Permissions permissions, GetBalance read) {
-    Account account = LedgerLookups.requireAccount(ledger, read.getAccountId());
-    permissions.requireBankReader(account.bankId());
-    long size = read.getLedgerSize();
+  private void readBalance(Call call, Account account, long size) {
     computeBalances(
         call,
         List.of(account),
@@ -105,25 +106,31 @@ public final class StatementReads {
         size,
         0,
         () ->
-            computeBalances(
+            steps.queryAccounts(
                 call,
-                listAdmittedAccounts(read, permissions),
-                size,
-                balances ->
-                    replySigned(
-                        call, new BalanceList(state.getClusterId(), state.getEpoch(), balances))));
+                read.getAccountIdsList(),
+                accounts ->
+                    computeBalances(
+                        call,
+                        listAdmittedAccounts(accounts, permissions),
+                        size,
+                        balances ->
+                            replySigned(
+                                call,
+                                new BalanceList(
+                                    state.getClusterId(), state.getEpoch(), balances)))));
   }
 
-  private List<Account> listAdmittedAccounts(GetBalances read, Permissions permissions) {
-    List<Account> accounts = new ArrayList<>();
-    for (long accountId : read.getAccountIdsList()) {
-      Account account = ledger.findAccount(accountId);
-      Principal reader = account == null ? null : permissions.findBankReader(account.bankId());
-      if (account != null && reader != null && reader.ownReads.tryCountListedBalance()) {
-        accounts.add(account);
+  private static List<Account> listAdmittedAccounts(
+      List<Account> accounts, Permissions permissions) {
+    List<Account> admitted = new ArrayList<>();
+    for (Account account : accounts) {
+      Principal reader = permissions.findBankReader(account.bankId());
+      if (reader != null && reader.ownReads.tryCountListedBalance()) {
+        admitted.add(account);
       }
     }
-    return accounts;
+    return admitted;
   }
 
   /** Computes the balances at {@code size}, but those whose entries exceed the call's limits. */
@@ -197,7 +204,7 @@ public final class StatementReads {
     call.reply(createAnswerTask(statement).get().toBuilder());
   }
 
-  /** For a statement whose encoding would delay the replica thread. */
+  /** For a statement whose encoding would delay the API's thread. */
   void replySignedOnWorker(Call call, Statement statement) {
     steps.runOnWorker(call, createAnswerTask(statement), answer -> call.reply(answer.toBuilder()));
   }

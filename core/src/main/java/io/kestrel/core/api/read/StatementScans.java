@@ -1,13 +1,11 @@
 package io.kestrel.core.api.read;
 
 import io.kestrel.core.api.call.Call;
-import io.kestrel.core.api.call.LedgerLookups;
 import io.kestrel.core.api.proof.ProofPage;
 import io.kestrel.core.api.session.Permissions;
 import io.kestrel.core.store.BalanceIndex;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.ledger.Account;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ScanStatement;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.TransferEntry;
@@ -19,12 +17,15 @@ import java.util.List;
  * Reads an account's entries oldest first. Links point backward, so each step follows them from the
  * next sample of the {@link BalanceIndex}.
  */
-public record StatementScans(
-    Ledger ledger, EntryStore store, BalanceIndexer indexer, ReadSteps steps) {
+public record StatementScans(EntryStore store, BalanceIndexer indexer, ReadSteps steps) {
   public void scanStatement(Call call, Permissions permissions) {
+    long accountId = call.getFrame().getScanStatement().getAccountId();
+    steps.queryAccount(
+        call, accountId, permissions, account -> scanAccount(call, permissions, account));
+  }
+
+  private void scanAccount(Call call, Permissions permissions, Account account) {
     ScanStatement read = call.getFrame().getScanStatement();
-    Account account = LedgerLookups.requireAccount(ledger, read.getAccountId());
-    permissions.requireBankReader(account.bankId());
     long start = Call.requireNonNegative("first_position", read.getFirstPosition());
     long end =
         Math.min(

@@ -3,8 +3,8 @@ package io.kestrel.core.api.session;
 import io.kestrel.core.api.call.Call;
 import io.kestrel.core.api.call.CallException;
 import io.kestrel.core.api.call.LedgerLookups;
+import io.kestrel.core.stage.ApiView;
 import io.kestrel.ledger.Bank;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.Authenticate;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -19,7 +19,7 @@ public sealed interface Credential {
    *
    * @throws CallException if it lists none, or has revoked it
    */
-  PublicKey requireKey(Ledger ledger);
+  PublicKey requireKey(ApiView view);
 
   static Credential parse(Authenticate call) {
     return switch (call.getRole()) {
@@ -52,8 +52,8 @@ public sealed interface Credential {
     }
 
     @Override
-    public PublicKey requireKey(Ledger ledger) {
-      Bank bank = LedgerLookups.requireBank(ledger, bankId);
+    public PublicKey requireKey(ApiView view) {
+      Bank bank = LedgerLookups.requireBank(view.ledger(), bankId);
       PublicKey key = bank.findKey(keyId);
       if (key == null) {
         throw new CallException(
@@ -75,8 +75,8 @@ public sealed interface Credential {
     }
 
     @Override
-    public PublicKey requireKey(Ledger ledger) {
-      return requireListed(ledger.isAuditor(key), this, key);
+    public PublicKey requireKey(ApiView view) {
+      return requireListed(view.auditors().contains(key), this, key);
     }
   }
 
@@ -87,8 +87,8 @@ public sealed interface Credential {
     }
 
     @Override
-    public PublicKey requireKey(Ledger ledger) {
-      return requireListed(ledger.isOperator(key), this, key);
+    public PublicKey requireKey(ApiView view) {
+      return requireListed(view.ledger().isOperator(key), this, key);
     }
   }
 }

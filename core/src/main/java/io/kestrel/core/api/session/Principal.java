@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 
 /** A bank, an auditor or an operator, with its use of this replica across all its sessions. */
 public final class Principal {
-  /** Calls that fail or that no quota counts. One costs the replica thread about 5 µs per KiB. */
+  /** Calls that fail or that no quota counts. One costs the API's thread about 5 µs per KiB. */
   private static final int WASTED_CALLS_PER_SECOND = 5_000;
 
   private static final long WASTED_CALL_BURST_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -23,7 +23,7 @@ public final class Principal {
   static final int MAX_WAITING_TRANSFER_COUNT = 131_072;
   static final int MAX_PROGRESS_CALLS_PER_SECOND = 1_000;
 
-  /** Checking a command takes the replica thread up to 2.5 µs per byte, to validate its keys. */
+  /** Checking a command takes the API's thread up to 2.5 µs per byte, to validate its keys. */
   private static final int DRY_RUN_BYTES_PER_SECOND = 16 << 10;
 
   /** Stands for the work that a small command can cause, such as opening many accounts. */
@@ -31,7 +31,7 @@ public final class Principal {
 
   private static final int MAX_SHARED_READS_PER_SECOND = 1_000;
 
-  /** Sending costs the replica thread about 2 ns per byte. */
+  /** Sending costs the API's thread about 2 ns per byte. */
   private static final int BANK_ANSWER_BYTES_PER_SECOND = 32 << 20;
 
   /** An auditor reads the whole ledger, and one session may carry the feeds of a region. */

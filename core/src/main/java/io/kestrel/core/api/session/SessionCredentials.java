@@ -2,8 +2,8 @@ package io.kestrel.core.api.session;
 
 import io.kestrel.core.api.call.Call;
 import io.kestrel.core.api.call.CallException;
+import io.kestrel.core.api.call.ExecutedState;
 import io.kestrel.core.api.call.LedgerLookups;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.Authenticate;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.crypto.Domain;
@@ -24,12 +24,12 @@ import org.jspecify.annotations.Nullable;
 public final class SessionCredentials {
   static final int MAX_CREDENTIAL_COUNT = 16_384;
 
-  /** Signatures are verified on the replica thread, so a session may waste only a few. */
+  /** Signatures are verified on the API's thread, so a session may waste only a few. */
   static final int MAX_INVALID_SIGNATURE_COUNT = 64;
 
   private final SigningContext signing;
   private final SessionChallenge challenge;
-  private final Ledger ledger;
+  private final ExecutedState state;
   private final Function<Credential, Principal> getPrincipal;
   private final Map<Credential, Principal> credentials = new LinkedHashMap<>();
   private @Nullable Permissions permissions;
@@ -39,11 +39,11 @@ public final class SessionCredentials {
   public SessionCredentials(
       SigningContext signing,
       SessionChallenge challenge,
-      Ledger ledger,
+      ExecutedState state,
       Function<Credential, Principal> getPrincipal) {
     this.signing = signing;
     this.challenge = challenge;
-    this.ledger = ledger;
+    this.state = state;
     this.getPrincipal = getPrincipal;
   }
 
@@ -57,7 +57,7 @@ public final class SessionCredentials {
               .formatted(networkId, signing.networkId()));
     }
     Credential credential = Credential.parse(call);
-    PublicKey key = credential.requireKey(ledger);
+    PublicKey key = credential.requireKey(state.getView());
     if (credentials.containsKey(credential)) {
       return credential;
     }
@@ -97,7 +97,7 @@ public final class SessionCredentials {
         .anyMatch(
             credential ->
                 !(credential instanceof Credential.BankCredential bank
-                    && LedgerLookups.requireBank(ledger, bank.bankId()).suspended()));
+                    && LedgerLookups.requireBank(state.getLedger(), bank.bankId()).suspended()));
   }
 
   public boolean hasTooManyInvalidSignatures() {
@@ -138,7 +138,7 @@ public final class SessionCredentials {
 
   private boolean isRevoked(Credential credential) {
     try {
-      var _ = credential.requireKey(ledger);
+      var _ = credential.requireKey(state.getView());
       return false;
     } catch (CallException _) {
       return true;

@@ -11,12 +11,11 @@ import io.kestrel.core.api.session.Principal;
 import io.kestrel.core.deduplication.RequestKeyList;
 import io.kestrel.core.deduplication.RequestKeys;
 import io.kestrel.core.deduplication.TransferKeyTable;
-import io.kestrel.core.pool.RequestPool;
-import io.kestrel.core.pool.SubmissionListener;
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.stage.ApiToOrdering;
 import io.kestrel.core.stage.Refusal;
+import io.kestrel.core.stage.StagePort;
 import io.kestrel.ledger.Bank;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
@@ -42,7 +41,7 @@ public final class Submissions {
   static final int MAX_WAITING_TRANSFER_COUNT = 524_288;
 
   /** A request that repeats an ID has one wait for it, but stays in memory whole. */
-  private static final int MAX_WAITING_BYTES = 64 << 20;
+  public static final int MAX_WAITING_BYTES = 64 << 20;
 
   private static final int SUBMISSION_OVERHEAD_BYTES = 256;
 
@@ -55,7 +54,7 @@ public final class Submissions {
   /** A retry with a later expiry keeps its turn at the archive only for this long. */
   private static final long MAX_ARCHIVE_WAIT_MILLIS = TimeUnit.SECONDS.toMillis(30);
 
-  private final class Submission extends RequestKeyList implements SubmissionListener {
+  private final class Submission extends RequestKeyList {
     final ClientSession session;
     final long callId;
     final Principal bank;
@@ -69,13 +68,19 @@ public final class Submissions {
       this.bank = bank;
     }
 
-    @Override
-    public void onRefused(Refusal refusal) {
-      fail(this, Failures.convertRefusal(refusal));
+    void onResult(ApiToOrdering.SubmissionResult result) {
+      switch (result) {
+        case ApiToOrdering.SubmissionResult.Refused(Refusal refusal) ->
+            fail(this, Failures.convertRefusal(refusal));
+        case ApiToOrdering.SubmissionResult.Recorded(var positionsByKey) ->
+            queueEarlierReceipts(positionsByKey);
+      }
     }
 
-    @Override
-    public void onAccepted(Map<TransferKey, Long> positionsByKey) {
+    /**
+     * A position beyond the view is valid too: its receipt waits for a checkpoint that covers it.
+     */
+    private void queueEarlierReceipts(Map<TransferKey, Long> positionsByKey) {
       long lifetimeMillis = request.getHeader().expiryMillis() - state.getChainTimeMillis();
       long deadlineNanos =
           scheduler.getMonotonicNanos()
@@ -105,8 +110,7 @@ public final class Submissions {
   }
 
   private final ExecutedState state;
-  private final Ledger ledger;
-  private final RequestPool pool;
+  private final StagePort<ApiToOrdering> ordering;
   private final CheckpointCertifier certifier;
   private final Scheduler scheduler;
   private final LatencyHistogram commitLatency = new LatencyHistogram();
@@ -117,13 +121,11 @@ public final class Submissions {
 
   public Submissions(
       ExecutedState state,
-      Ledger ledger,
-      RequestPool pool,
+      StagePort<ApiToOrdering> ordering,
       CheckpointCertifier certifier,
       Environment environment) {
     this.state = state;
-    this.ledger = ledger;
-    this.pool = pool;
+    this.ordering = ordering;
     this.certifier = certifier;
     this.scheduler = environment.scheduler();
     this.waits = new TransferKeyTable<>(environment.random().nextLong());
@@ -141,10 +143,12 @@ public final class Submissions {
     Request request = Call.decodeField("request", frame.getSubmit().getRequest(), Request::decode);
     int bankId = request.getHeader().bankId();
     Principal bank = session.getPermissions().requireBank(bankId);
-    Failure refusal = LedgerLookups.findWriteRefusal(ledger, bankId, state.getClusterId());
+    Failure refusal =
+        LedgerLookups.findWriteRefusal(state.getLedger(), bankId, state.getClusterId());
     if (refusal != null) {
       throw new CallException(refusal);
     }
+
     if (waits.getRowCount() + request.getTransferCount() > MAX_WAITING_TRANSFER_COUNT
         || waitingBytes + estimateBytes(request) > MAX_WAITING_BYTES) {
       throw new CallException(
@@ -156,18 +160,11 @@ public final class Submissions {
                   MAX_WAITING_TRANSFER_COUNT,
                   MAX_WAITING_BYTES));
     }
+    // The port also holds the requests of calls that have ended.
+    state.requireResponsiveOrdering(ordering);
     bank.addWaitingTransfers(request.getTransferCount());
     Submission submission = new Submission(session, frame.getCallId(), bank, request);
-    Call.changeReplicaState(() -> openSubmission(submission));
-  }
-
-  private void openSubmission(Submission submission) {
-    waitingBytes += estimateBytes(submission.request);
-    // The waits come first: an ID that the pool's look-up misses executes after this point.
-    if (addWaits(submission)) {
-      certifier.expectDemand();
-      pool.submit(submission.request, submission);
-    } else {
+    if (!Call.changeReplicaState(() -> openSubmission(submission))) {
       fail(
           submission,
           Failures.create(
@@ -175,6 +172,22 @@ public final class Submissions {
               "a transfer ID is in %d open submissions already; wait for their answers"
                   .formatted(MAX_WAITS_PER_ID)));
     }
+  }
+
+  /** Returns false, and offers nothing, if an ID exceeds its limit of waits. */
+  private boolean openSubmission(Submission submission) {
+    waitingBytes += estimateBytes(submission.request);
+    // The waits come first: an ID that the pool's look-up misses is in a later view.
+    if (!addWaits(submission)) {
+      return false;
+    }
+    certifier.expectDemand();
+    Request request = submission.request;
+    ordering.request(
+        estimateBytes(request),
+        (target, reply) -> target.submitRequest(request, reply),
+        submission::onResult);
+    return true;
   }
 
   /** Queues the receipts of one batch of this replica's own cluster. */
@@ -209,10 +222,10 @@ public final class Submissions {
    * dropped.
    */
   public void failUnauthorized() {
-    if (moveCount != ledger.getMoveCount()) {
-      moveCount = ledger.getMoveCount();
+    if (moveCount != state.getLedger().getMoveCount()) {
+      moveCount = state.getLedger().getMoveCount();
       failIf(
-          submission -> ledger.isVoid(submission.request),
+          submission -> state.getLedger().isVoid(submission.request),
           Failures.create(
               ErrorCode.BEHIND,
               "the bank has moved while the request waited; submit the same IDs at its new home"));
@@ -221,7 +234,7 @@ public final class Submissions {
     for (Submission submission :
         openSubmissions.stream().takeWhile(open -> open.arrivalNanos < lastArrivalNanos).toList()) {
       RequestHeader header = submission.request.getHeader();
-      Bank bank = ledger.findBank(header.bankId());
+      Bank bank = state.getLedger().findBank(header.bankId());
       if (bank != null && (bank.suspended() || bank.isKeyRevoked(header.keyId()))) {
         fail(
             submission,
@@ -233,12 +246,13 @@ public final class Submissions {
     }
   }
 
-  /** Ends all calls, because a snapshot skipped batches that may have recorded their IDs. */
-  public void onRestored() {
+  /** Ends all calls, because the skipped batches may have recorded their IDs. */
+  public void onCutsSkipped() {
     failIf(
         _ -> true,
         Failures.create(
-            ErrorCode.CATCHING_UP, "this replica installed a snapshot; submit the same IDs again"));
+            ErrorCode.CATCHING_UP,
+            "this replica installed a snapshot, or skipped cuts; submit the same IDs again"));
   }
 
   /** Adds one wait per distinct ID, and returns whether each ID is within its limit. */

@@ -7,13 +7,12 @@ import io.kestrel.core.api.call.ExecutedState;
 import io.kestrel.core.api.call.LedgerLookups;
 import io.kestrel.core.api.checkpoint.StatementSigner;
 import io.kestrel.core.api.proof.ProofPage;
+import io.kestrel.core.api.read.IdLookups;
 import io.kestrel.core.api.read.ReadSteps;
 import io.kestrel.core.api.session.Permissions;
-import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.stage.IndexCoverage;
 import io.kestrel.core.store.EntryTask;
 import io.kestrel.core.store.TransferIdIndex;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.FindTransfers;
@@ -32,7 +31,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * Finds transfers by ID, and signs that the others are not recorded.
@@ -41,29 +39,21 @@ import java.util.function.Supplier;
  * certified batch that is still unexecuted holds it, and a <em>later</em> look-up misses it in a
  * complete index. In that order an ID that executes in between is found, since execution indexes
  * it.
+ *
+ * <p>Each of the three readings is taken when its turn comes, and none from a pushed value: first
+ * ordering's time and batches, then the index's coverage with the bank's home, then the index.
+ * Ordering counts a batch as executed only after execution has indexed it, so no lag opens a gap.
  */
 public final class TransferLookups {
   private final ExecutedState state;
-  private final Ledger ledger;
-  private final RequestPool pool;
-  private final TransferIdIndex index;
-  private final Supplier<IndexCoverage> coverage;
+  private final IdLookups ids;
   private final StatementSigner signer;
   private final ReadSteps steps;
 
   public TransferLookups(
-      ExecutedState state,
-      Ledger ledger,
-      RequestPool pool,
-      TransferIdIndex index,
-      Supplier<IndexCoverage> coverage,
-      StatementSigner signer,
-      ReadSteps steps) {
+      ExecutedState state, IdLookups ids, StatementSigner signer, ReadSteps steps) {
     this.state = state;
-    this.ledger = ledger;
-    this.pool = pool;
-    this.index = index;
-    this.coverage = coverage;
+    this.ids = ids;
     this.signer = signer;
     this.steps = steps;
   }
@@ -72,27 +62,34 @@ public final class TransferLookups {
     FindTransfers read = call.getFrame().getFindTransfers();
     permissions.requireBankReader(read.getBankId());
     List<TransferKey> keys = parseKeys(read);
-    requireCompleteIndex(read.getBankId());
     long beforeMillis =
         Call.requireNonNegative("absent_before_millis", read.getAbsentBeforeMillis());
-    BitSet absenceCandidates = new BitSet();
-    if (beforeMillis > 0 && state.getChainTimeMillis() >= beforeMillis) {
-      for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
-        absenceCandidates.set(keyIndex, !pool.isCertifiedUnexecuted(keys.get(keyIndex)));
-      }
+    if (beforeMillis == 0) {
+      searchIndex(call, keys, new BitSet());
+    } else {
+      steps.ordering.ask(
+          call,
+          keys.size(),
+          ordering -> ordering.findAbsenceCandidates(keys, beforeMillis),
+          candidates -> searchIndex(call, keys, candidates));
     }
+  }
+
+  private void searchIndex(Call call, List<TransferKey> keys, BitSet absenceCandidates) {
     findPositions(
         call,
         keys,
-        positions -> {
-          List<UUID> absentIds =
-              absenceCandidates.stream()
-                  .filter(keyIndex -> TransferIdIndex.isAbsent(positions[keyIndex]))
-                  .mapToObj(keys::get)
-                  .map(key -> new UUID(key.idHigh(), key.idLow()))
-                  .toList();
-          replyWithStatuses(call, positions, absentIds);
-        });
+        positions ->
+            replyWithStatuses(call, positions, listAbsentIds(keys, positions, absenceCandidates)));
+  }
+
+  private static List<UUID> listAbsentIds(
+      List<TransferKey> keys, long[] positions, BitSet absenceCandidates) {
+    return absenceCandidates.stream()
+        .filter(keyIndex -> TransferIdIndex.isAbsent(positions[keyIndex]))
+        .mapToObj(keys::get)
+        .map(key -> new UUID(key.idHigh(), key.idLow()))
+        .toList();
   }
 
   private void findPositions(Call call, List<TransferKey> keys, Consumer<long[]> onFound) {
@@ -107,21 +104,17 @@ public final class TransferLookups {
           }
           onFound.accept(positions);
         };
-    steps.runOnWorker(
+    int bankId = call.getFrame().getFindTransfers().getBankId();
+    ids.queryCoverage(
         call,
-        () -> index.findPositions(keys),
-        positions -> {
-          if (TransferIdIndex.hasUnresolved(positions)) {
-            index.resolvePositions(
-                keys, positions, call::isOpen, () -> call.runStep(() -> finish.accept(positions)));
-          } else {
-            finish.accept(positions);
-          }
+        coverage -> {
+          requireCompleteIndex(bankId, coverage);
+          ids.findPositions(call, keys.getFirst().bankId(), keys, finish);
         });
   }
 
   private void replyWithStatuses(Call call, long[] positions, List<UUID> absentIds) {
-    // After a restart the index may be ahead of execution; such an ID stays undecided.
+    // The index may be ahead of the view; such an ID stays undecided.
     // So does one with an unknown position.
     long size = state.getSize();
     long maxEntryCount =
@@ -173,12 +166,13 @@ public final class TransferLookups {
     return signed == null ? ByteString.EMPTY : FrameBytes.encode(signed);
   }
 
-  private void requireCompleteIndex(int bankId) {
-    Failure wrongRegion = LedgerLookups.findWrongRegion(ledger, bankId, state.getClusterId());
+  private void requireCompleteIndex(int bankId, IndexCoverage coverage) {
+    Failure wrongRegion =
+        LedgerLookups.findWrongRegion(state.getLedger(), bankId, state.getClusterId());
     if (wrongRegion != null) {
       throw new CallException(wrongRegion);
     }
-    if (!coverage.get().isComplete(ledger.findBank(bankId))) {
+    if (!coverage.isComplete(state.getLedger().findBank(bankId))) {
       throw new CallException(
           ErrorCode.CATCHING_UP,
           "this replica is still indexing the transfer IDs of bankId=%d; use another replica"

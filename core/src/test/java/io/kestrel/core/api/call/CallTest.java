@@ -42,7 +42,7 @@ class CallTest implements FrameSink, Diagnostics {
     assertThatThrownBy(() -> call.failWithException(error)).isSameAs(error);
   }
 
-  private static void throwDefect() {
+  private static boolean throwDefect() {
     throw new IllegalArgumentException("a defect");
   }
 

@@ -1,4 +1,4 @@
-package io.kestrel.core.api.operator;
+package io.kestrel.core.execution.apiadapter;
 
 import io.kestrel.ledger.CommandError;
 import io.kestrel.ledger.Ledger;
