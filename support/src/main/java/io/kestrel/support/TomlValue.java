@@ -112,6 +112,10 @@ public final class TomlValue {
     return node.isMissingNode();
   }
 
+  public boolean isArray() {
+    return node.isArray();
+  }
+
   public TomlValue getChild(String key) {
     return new TomlValue(path.isEmpty() ? key : path + "." + key, node.path(key));
   }

@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Lines of JSON over a replica process's standard input and output. Unlike a socket, it needs no
- * port or authentication, and it closes when either process dies. Used by one thread at a time.
+ * Lines of JSON over a child process's standard input and output. Unlike a socket, it needs no port
+ * or authentication, and it closes when either process dies. One thread at a time may read, and one
+ * may write.
  */
 public final class ControlChannel {
   private static final JsonMapper MAPPER = new JsonMapper();

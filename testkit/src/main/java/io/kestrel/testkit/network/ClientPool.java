@@ -106,7 +106,7 @@ public final class ClientPool implements AutoCloseable {
   }
 
   /** Repeats {@code call} through outages until its result is final, or the ledger rejects it. */
-  static <T> T retryUntil(Supplier<CompletableFuture<T>> call, Predicate<T> isFinal)
+  public static <T> T retryUntil(Supplier<CompletableFuture<T>> call, Predicate<T> isFinal)
       throws InterruptedException {
     while (true) {
       try {

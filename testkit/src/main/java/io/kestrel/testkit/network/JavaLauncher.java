@@ -10,9 +10,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Builds the command line of a replica JVM, with this JVM's runtime and class path. */
-final class JavaLauncher {
+/** Builds the command lines of further JVMs, with this JVM's runtime and class path. */
+public final class JavaLauncher {
   /** A replica's usual peak. With less memory for each, heaps start small and untouched. */
   private static final long FULL_HEAP_RESIDENT_BYTES = 700L << 20;
 
@@ -21,7 +22,7 @@ final class JavaLauncher {
   /** Creates a launcher for a machine that runs {@code replicaCount} replicas. */
   JavaLauncher(int replicaCount) {
     int coreCount = Runtime.getRuntime().availableProcessors();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(getJavaExecutable());
     // Each JVM sizes its thread pools for its share of the machine.
     List<String> options = new ArrayList<>();
     options.add("-XX:ActiveProcessorCount=" + Math.max(2, coreCount / Math.max(1, replicaCount)));
@@ -45,6 +46,21 @@ final class JavaLauncher {
     arguments.add("-Djava.io.tmpdir=" + files.getTemporaryDirectory());
     arguments.addAll(mainClassAndArguments);
     return new ProcessBuilder(arguments).redirectError(Redirect.appendTo(files.logFile().toFile()));
+  }
+
+  /** Returns the command of a JVM with this one's options, followed by {@code arguments}. */
+  public static List<String> createOwnCommand(List<String> arguments) {
+    return Stream.of(
+            List.of(getJavaExecutable()),
+            ManagementFactory.getRuntimeMXBean().getInputArguments(),
+            List.of("-cp", getAbsoluteClassPath()),
+            arguments)
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private static String getJavaExecutable() {
+    return Path.of(System.getProperty("java.home"), "bin", "java").toString();
   }
 
   private static String getAbsoluteClassPath() {

@@ -12,12 +12,11 @@ import java.util.List;
 
 /** Renders {@code report.html}: one page with no script and no external resource. */
 final class HtmlReport {
-  private static final double MAX_HARNESS_LATENESS_MILLIS = 20;
   private static final String STYLE =
       """
       body{font:14px/1.45 system-ui,sans-serif;color:#1f2933;max-width:1180px;margin:24px auto;padding:0 16px}
       h2{font-size:17px;margin:26px 0 6px} .passed{color:#17703a} .failed{color:#b42318}
-      table{border-collapse:collapse;font-variant-numeric:tabular-nums}
+      table{border-collapse:collapse;margin-bottom:16px;font-variant-numeric:tabular-nums}
       th,td{padding:3px 12px;text-align:right;border-bottom:1px solid #e1e5ea}
       th:first-child,td:first-child{text-align:left}
       .plots{display:grid;grid-template-columns:repeat(auto-fit,minmax(420px,1fr));gap:16px}
@@ -48,7 +47,7 @@ final class HtmlReport {
     page.append(report.isSuccessful() ? "<div class='passed'>" : "<div class='failed'>");
     ReportTables.describeVerdict(report).forEach(line -> appendElement("p", line));
     page.append("</div>");
-    appendElement("p", ReportTables.describeTotals(report));
+    ReportTables.describeTotals(report).forEach(line -> appendElement("p", line));
     appendTable(ReportTables.listRegionRows(report));
     appendLatencyNotes();
     appendElement("h2", "Stages");
@@ -56,6 +55,10 @@ final class HtmlReport {
     if (!report.feeds().isEmpty()) {
       appendElement("h2", "Feeds");
       appendTable(ReportTables.listFeedRows(report));
+    }
+    if (!report.payments().isEmpty()) {
+      appendElement("h2", "Whole payments");
+      appendTable(ReportTables.listPaymentRows(report));
     }
     if (!report.events().isEmpty()) {
       appendElement("h2", "Events");
@@ -71,6 +74,8 @@ final class HtmlReport {
         appendRegionPlots(table);
       }
     }
+    appendElement("h2", "Where the time goes");
+    ReportTables.listTimeTables(report).forEach(this::appendTable);
     appendElement("h2", "Replicas");
     appendTable(ReportTables.listReplicaRows(report));
     return page + "</body></html>\n";
@@ -81,17 +86,6 @@ final class HtmlReport {
         "p",
         "A submission without a receipt has infinite latency. So a p99 is infinite if more than 1%"
             + " of the submissions were refused or have no known outcome.");
-    double latenessMillis =
-        Math.max(
-            report.harness().submissionLag().p99Ms(), report.harness().linkDelayError().p99Ms());
-    if (latenessMillis > MAX_HARNESS_LATENESS_MILLIS) {
-      appendElement(
-          "p",
-          "The harness itself was late by "
-              + Math.round(latenessMillis)
-              + " ms at the 99th percentile. Unless an event paused replicas, this run lacked CPU"
-              + " time, and its latencies are too high. Lower --rate or use more cores.");
-    }
   }
 
   private void appendRegionPlots(SubmissionTable table) {

@@ -5,13 +5,17 @@ import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.server.monitoring.DurationTotal;
 import io.kestrel.testkit.check.HistoryChecker;
 import io.kestrel.testkit.history.EventRecord;
+import io.kestrel.testkit.history.FeedRecord;
 import io.kestrel.testkit.history.ReplicaRecord;
 import io.kestrel.testkit.history.RunRecord;
 import io.kestrel.testkit.history.SubmissionTable;
+import io.kestrel.testkit.profile.MachineProfile;
+import io.kestrel.testkit.traffic.BankDirectory;
 import io.kestrel.testkit.workload.Workload;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,7 +37,8 @@ public final class ReportBuilder {
       RunRecord run,
       int issuedReadCount,
       double transfersPerSignature,
-      Map<String, FeedStatistics> feeds,
+      List<FeedRecord> feeds,
+      List<MachineProfile> machines,
       Report.Harness harness) {
     Map<String, RegionStatistics> regions = new LinkedHashMap<>();
     long receiptCount = 0;
@@ -45,6 +50,8 @@ public final class ReportBuilder {
       receiptCount += countReceipts(table, Math.round(workload.durationSeconds() * 1e6));
     }
     long savedCount = regions.values().stream().mapToLong(RegionStatistics::saved).sum();
+    BankDirectory banks =
+        new BankDirectory(workload.population(), workload.traffic().regionShares());
     return new Report(
         workload.name(),
         workload.seed(),
@@ -54,12 +61,17 @@ public final class ReportBuilder {
         receiptCount / workload.durationSeconds(),
         transfersPerSignature,
         findWorstP99Millis(regions.values()),
+        summarizeSeconds(workload, run.submissions()),
         regions,
         computeStageMeans(run),
         summarizeReads(run, issuedReadCount),
-        feeds,
+        DeliveryStatistics.computeCredits(run.regions(), run.submissions(), banks, feeds),
+        workload.traffic().operations().answersReservations()
+            ? DeliveryStatistics.computePayments(run.regions(), run.submissions(), banks, feeds)
+            : Map.of(),
         run.events().stream().map(ReportBuilder::convertEvent).toList(),
         run.replicas().stream().map(ReportBuilder::convertReplica).toList(),
+        machines,
         harness);
   }
 
@@ -152,6 +164,33 @@ public final class ReportBuilder {
     return worst;
   }
 
+  private static Report.Seconds summarizeSeconds(Workload workload, List<SubmissionTable> tables) {
+    TimeAxis axis = new TimeAxis(workload);
+    long[] worstMicros = new long[axis.getBucketCount()];
+    for (SubmissionTable table : tables) {
+      TimeSeries series = new TimeSeries(table, axis);
+      for (int bucket = axis.getBucket(0); bucket < worstMicros.length; bucket++) {
+        if (series.offeredPerSecond[bucket] > 0) {
+          double millis = series.p99Millis[bucket];
+          long micros = Double.isNaN(millis) ? LatencySample.INFINITE : Math.round(millis * 1000);
+          worstMicros[bucket] = Math.max(worstMicros[bucket], micros);
+        }
+      }
+    }
+    int slowestBucket =
+        IntStream.range(axis.getBucket(0), worstMicros.length)
+            .boxed()
+            .max(Comparator.comparingLong(bucket -> worstMicros[bucket]))
+            .orElse(axis.getBucket(0));
+    LatencySample sample =
+        new LatencySample(Arrays.stream(worstMicros).filter(micros -> micros > 0).toArray());
+    return new Report.Seconds(
+        sample.getPercentileMillis(500),
+        sample.getPercentileMillis(900),
+        sample.getPercentileMillis(1000),
+        axis.startSeconds() + slowestBucket * axis.getBucketSeconds());
+  }
+
   private static Report.Reads summarizeReads(RunRecord run, int issuedCount) {
     long[] answered =
         run.reads().stream()
@@ -176,7 +215,7 @@ public final class ReportBuilder {
         event.completedSeconds());
   }
 
-  private static Report.Replica convertReplica(ReplicaRecord replica) {
+  static Report.Replica convertReplica(ReplicaRecord replica) {
     return new Report.Replica(
         replica.id(),
         replica.region(),

@@ -6,6 +6,8 @@ import io.kestrel.core.runtime.TimedStep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,18 +19,25 @@ public final class ReportTables {
 
   /** Returns the summary that the CLI prints. */
   public static String formatSummary(Report report) {
+    List<List<List<String>>> tables = new ArrayList<>(listTimeTables(report));
+    tables.add(listStageRows(report));
+    tables.add(listRegionRows(report));
+    tables.add(listFeedRows(report));
+    tables.add(listPaymentRows(report));
+    tables.add(listEventRows(report));
+    return Stream.concat(describeTotals(report).stream(), describeVerdict(report).stream())
+        .collect(Collectors.joining("\n", formatTables(tables), "\n"));
+  }
+
+  /** Returns those of {@code tables} that have more than a header, as text. */
+  static String formatTables(List<List<List<String>>> tables) {
     StringBuilder text = new StringBuilder();
-    appendAligned(text, listRegionRows(report));
-    appendAligned(text, listStageRows(report));
-    if (!report.feeds().isEmpty()) {
-      appendAligned(text, listFeedRows(report));
-    }
-    if (!report.events().isEmpty()) {
-      appendAligned(text, listEventRows(report));
-    }
-    text.append(describeTotals(report)).append('\n');
-    describeVerdict(report).forEach(line -> text.append(line).append('\n'));
+    tables.stream().filter(rows -> rows.size() > 1).forEach(rows -> appendAligned(text, rows));
     return text.toString();
+  }
+
+  static List<List<List<String>>> listTimeTables(Report report) {
+    return new TimeTables(report.machines(), report.replicas()).listTables();
   }
 
   static List<String> describeVerdict(Report report) {
@@ -43,16 +52,33 @@ public final class ReportTables {
     return lines;
   }
 
-  static String describeTotals(Report report) {
-    return String.format(
-        Locale.ROOT,
-        "%,.0f transfers/s saved, %.1f per signature; worst-region p99 %s ms; %,d of %,d reads"
-            + " answered.",
-        report.savedPerS(),
-        report.transfersPerSignature(),
-        formatLatency(report.worstRegionP99Ms()),
-        report.reads().answered(),
-        report.reads().issued());
+  static List<String> describeTotals(Report report) {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "%,.0f transfers/s saved, %.1f per signature; worst-region p99 %s ms; %,d of %,d reads"
+                + " answered.",
+            report.savedPerS(),
+            report.transfersPerSignature(),
+            formatLatency(report.worstRegionP99Ms()),
+            report.reads().answered(),
+            report.reads().issued()));
+    if (!report.regions().isEmpty()) {
+      lines.add(
+          "By second, that p99 is %s ms at half, %s ms at 90%%, and %s ms in the slowest, at %s s."
+              .formatted(
+                  formatLatency(report.seconds().halfP99Ms()),
+                  formatLatency(report.seconds().ninetyP99Ms()),
+                  formatLatency(report.seconds().lastP99Ms()),
+                  formatDecimal(report.seconds().lastStartS())));
+    }
+    if (!report.harness().limits().isEmpty()) {
+      lines.add(
+          "The load generator was a limit, so the latencies are too high: %s. Lower --rate, or give the run more cores or machines."
+              .formatted(String.join("; ", report.harness().limits())));
+    }
+    return lines;
   }
 
   static List<List<String>> listRegionRows(Report report) {
@@ -102,19 +128,29 @@ public final class ReportTables {
   }
 
   static List<List<String>> listFeedRows(Report report) {
+    return listDeliveryRows(
+        List.of("payee's region", "credits", "in a feed", "p50 ms", "p99 ms"), report.feeds());
+  }
+
+  static List<List<String>> listPaymentRows(Report report) {
+    return listDeliveryRows(
+        List.of("payer's region", "whole payments", "committed", "p50 ms", "p99 ms"),
+        report.payments());
+  }
+
+  private static List<List<String>> listDeliveryRows(
+      List<String> header, Map<String, DeliveryStatistics> statisticsByRegion) {
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("payee's region", "credits", "in a feed", "p50 ms", "p99 ms"));
-    report
-        .feeds()
-        .forEach(
-            (region, statistics) ->
-                rows.add(
-                    List.of(
-                        region,
-                        formatCount(statistics.expected()),
-                        formatCount(statistics.delivered()),
-                        formatLatency(statistics.p50Ms()),
-                        formatLatency(statistics.p99Ms()))));
+    rows.add(header);
+    statisticsByRegion.forEach(
+        (region, statistics) ->
+            rows.add(
+                List.of(
+                    region,
+                    formatCount(statistics.expected()),
+                    formatCount(statistics.delivered()),
+                    formatLatency(statistics.p50Ms()),
+                    formatLatency(statistics.p99Ms()))));
     return rows;
   }
 

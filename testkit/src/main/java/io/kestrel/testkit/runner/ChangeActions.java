@@ -1,5 +1,6 @@
 package io.kestrel.testkit.runner;
 
+import io.kestrel.testkit.load.RunClock;
 import io.kestrel.testkit.network.LocalNetwork;
 import io.kestrel.testkit.network.LocalReplica;
 import io.kestrel.testkit.network.Operators;

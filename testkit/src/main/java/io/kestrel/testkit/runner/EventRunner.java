@@ -2,6 +2,7 @@ package io.kestrel.testkit.runner;
 
 import io.kestrel.server.local.RunFailure;
 import io.kestrel.testkit.history.EventRecord;
+import io.kestrel.testkit.load.RunClock;
 import io.kestrel.testkit.workload.Action;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package io.kestrel.testkit.runner;
 
 import io.kestrel.testkit.emulation.PacketLossFilter;
 import io.kestrel.testkit.fixture.StateCorruption;
+import io.kestrel.testkit.load.RunClock;
 import io.kestrel.testkit.network.LocalNetwork;
 import io.kestrel.testkit.network.LocalReplica;
 import io.kestrel.testkit.network.ReplicaPlan;

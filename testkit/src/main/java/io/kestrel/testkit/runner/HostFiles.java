@@ -1,33 +1,19 @@
 package io.kestrel.testkit.runner;
 
-import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.storage.FileStorage;
 import io.kestrel.storage.entries.SegmentScanner.EntryVisitor;
 import io.kestrel.support.InputException;
-import io.kestrel.testkit.history.SubmissionTable;
-import io.kestrel.testkit.history.SubmissionTable.Status;
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
-import java.nio.file.Files;
+import io.kestrel.testkit.load.OutcomeFiles;
 import java.nio.file.Path;
-import java.util.List;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/**
- * The output directory of one machine in a split run. Submissions are stored as outcomes only,
- * since the merge plans them again from the seed.
- */
+/** The output directory of one machine in a split run. It also holds {@link OutcomeFiles}. */
 record HostFiles(Path directory) {
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
-  /** The fields that version 1 lacks are 0 or false. */
-  private static final JsonMapper MAPPER =
-      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();
+  private static final JsonMapper MAPPER = new JsonMapper();
 
   /**
    * The content of {@code host.json}, which is written last and gives the version of all the files.
@@ -51,44 +37,19 @@ record HostFiles(Path directory) {
   Manifest readManifest() {
     Path file = directory.resolve("host.json");
     try {
-      Manifest manifest = MAPPER.readValue(file, Manifest.class);
-      if (manifest.version < 1 || manifest.version > VERSION) {
+      JsonNode tree = MAPPER.readTree(file);
+      int version = tree.path("version").asInt(0);
+      if (version != VERSION) {
         throw new InputException(
-            "%s has version=%d, expected 1 to %d".formatted(file, manifest.version, VERSION));
+            "%s has version=%d, expected %d; merge with the release that wrote it"
+                .formatted(file, version, VERSION));
       }
-      return manifest;
+      return MAPPER.treeToValue(tree, Manifest.class);
     } catch (JacksonException exception) {
       throw new InputException(
           "%s is missing or damaged, expected the output of 'kestrel bench-host': %s"
               .formatted(file, exception.getOriginalMessage()),
           exception);
-    }
-  }
-
-  void writeOutcomes(SubmissionTable table) throws IOException {
-    try (DataOutputStream output = createOutput(getOutcomesFile(table))) {
-      for (int row = 0; row < table.getRowCount(); row++) {
-        output.writeByte(table.getStatus(row).ordinal());
-        output.writeLong(table.getCompletedMicros(row));
-        output.writeLong(table.getPosition(row));
-        output.writeByte(table.getResult(row).ordinal());
-      }
-    }
-  }
-
-  /** Fills in the outcomes of a freshly planned {@code table}. */
-  void readOutcomes(SubmissionTable table) throws IOException {
-    List<Status> statuses = List.of(Status.values());
-    List<ResultCode> results = List.of(ResultCode.values());
-    try (DataInputStream input = openInput(getOutcomesFile(table))) {
-      for (int row = 0; row < table.getRowCount(); row++) {
-        table.recordReceipt(
-            row,
-            statuses.get(input.readByte()),
-            input.readLong(),
-            input.readLong(),
-            results.get(input.readByte()));
-      }
     }
   }
 
@@ -103,17 +64,5 @@ record HostFiles(Path directory) {
 
   private Path getLedgerDirectory() {
     return directory.resolve("ledger");
-  }
-
-  private Path getOutcomesFile(SubmissionTable table) {
-    return directory.resolve("outcomes-" + table.getRegion() + ".bin");
-  }
-
-  private static DataOutputStream createOutput(Path file) throws IOException {
-    return new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)));
-  }
-
-  private static DataInputStream openInput(Path file) throws IOException {
-    return new DataInputStream(new BufferedInputStream(Files.newInputStream(file)));
   }
 }

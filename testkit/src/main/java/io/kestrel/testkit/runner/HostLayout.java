@@ -6,16 +6,18 @@ import io.kestrel.protocol.membership.HostPort;
 import io.kestrel.support.InputException;
 import io.kestrel.support.TomlValue;
 import io.kestrel.testkit.network.NetworkPlan;
+import io.kestrel.testkit.traffic.BankDirectory;
 import io.kestrel.testkit.workload.Workload;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Which machine runs which replicas and which region's banks: the hosts file of a split run. */
+/** Which machine runs which replicas and which banks: the hosts file of a split run. */
 public final class HostLayout {
   private static final int MAX_HOSTS_PER_REGION = 1000;
   private static final int MAX_BASE_PORT = 60_000;
@@ -23,12 +25,13 @@ public final class HostLayout {
   /** So many machines keep their ledger, in case some have no correct member at the end. */
   private static final int LEDGER_HOST_COUNT = 3;
 
-  /** A region's replicas take {@code replicaHosts} in rotation, those that join later too. */
-  private record RegionHosts(List<String> replicaHosts, String clientHost) {}
+  /** A region's replicas, those that join later too, and its banks take their hosts in rotation. */
+  private record RegionHosts(List<String> replicaHosts, List<String> clientHosts) {}
 
   private final int basePort;
   private final boolean emulatesDelay;
   private final Map<String, RegionHosts> hostsByRegion = new LinkedHashMap<>();
+  private final Map<String, BitSet> bankIdsByHost = new HashMap<>();
 
   private HostLayout(TomlValue root, Workload workload) {
     root.requireKeysAmong(List.of("base_port", "emulate_delay", "regions"));
@@ -43,13 +46,29 @@ public final class HostLayout {
     for (String region : workload.getAllRegions()) {
       TomlValue table = regions.getChild(region);
       table.requireKeysAmong(List.of("replicas", "clients"));
-      List<String> replicaHosts =
-          table.getChild("replicas").getElements(1, MAX_HOSTS_PER_REGION).stream()
-              .map(HostLayout::parseHost)
-              .toList();
-      String clientHost =
-          table.getChild("clients").readOrDefault(replicaHosts.getFirst(), HostLayout::parseHost);
-      hostsByRegion.put(region, new RegionHosts(replicaHosts, clientHost));
+      List<String> replicaHosts = parseHosts(table.getChild("replicas"));
+      List<String> clientHosts =
+          table
+              .getChild("clients")
+              .readOrDefault(
+                  List.of(replicaHosts.getFirst()),
+                  value -> value.isArray() ? parseHosts(value) : List.of(parseHost(value)));
+      hostsByRegion.put(region, new RegionHosts(replicaHosts, clientHosts));
+    }
+    assignBanks(workload);
+  }
+
+  private void assignBanks(Workload workload) {
+    BankDirectory banks =
+        new BankDirectory(workload.population(), workload.traffic().regionShares());
+    List<RegionHosts> regions = List.copyOf(hostsByRegion.values());
+    for (int region = 0; region < banks.getRegionCount(); region++) {
+      List<String> hosts = regions.get(region).clientHosts;
+      for (int rank = 0; rank < banks.getBankCount(region); rank++) {
+        bankIdsByHost
+            .computeIfAbsent(hosts.get(rank % hosts.size()), _ -> new BitSet())
+            .set(banks.getFirstBankId(region) + rank);
+      }
     }
   }
 
@@ -57,16 +76,18 @@ public final class HostLayout {
     return TomlValue.readFile(file, root -> new HostLayout(root, workload));
   }
 
-  /** Returns every host. The first, that of the first region's banks, acts as the operator. */
+  /**
+   * Returns every host. The first, which has the first region's first bank, acts as the operator.
+   */
   List<String> getHosts() {
     return hostsByRegion.values().stream()
-        .flatMap(hosts -> Stream.concat(Stream.of(hosts.clientHost), hosts.replicaHosts.stream()))
+        .flatMap(hosts -> Stream.concat(hosts.clientHosts.stream(), hosts.replicaHosts.stream()))
         .distinct()
         .toList();
   }
 
-  String getClientHost(String region) {
-    return requireNonNull(hostsByRegion.get(region)).clientHost;
+  BitSet getBankIds(String host) {
+    return bankIdsByHost.getOrDefault(host, new BitSet());
   }
 
   boolean keepsLedger(String host) {
@@ -90,11 +111,16 @@ public final class HostLayout {
       throw new InputException("--host=%s, expected a host of the hosts file".formatted(host));
     }
     return new HostRole(
+        host,
         replica -> replica.member().peerAddress().startsWith(host + ":"),
-        region -> getClientHost(region).equals(host),
+        getBankIds(host),
         getHosts().getFirst().equals(host),
         emulatesDelay,
         warmupStart);
+  }
+
+  private static List<String> parseHosts(TomlValue array) {
+    return array.getElements(1, MAX_HOSTS_PER_REGION).stream().map(HostLayout::parseHost).toList();
   }
 
   private static String parseHost(TomlValue value) {

@@ -6,12 +6,15 @@ import io.kestrel.client.ClientSettings;
 import io.kestrel.server.local.Polling;
 import io.kestrel.server.local.RunFailure;
 import io.kestrel.support.InputException;
+import io.kestrel.support.OpenFileLimit;
 import io.kestrel.testkit.baseline.MergeProtocols;
 import io.kestrel.testkit.emulation.Histograms;
 import io.kestrel.testkit.fixture.CommandSigner;
 import io.kestrel.testkit.history.EventRecord;
-import io.kestrel.testkit.history.FeedCredits;
 import io.kestrel.testkit.history.SubmissionTable;
+import io.kestrel.testkit.load.HostBanks;
+import io.kestrel.testkit.load.LoadRecord;
+import io.kestrel.testkit.load.RunClock;
 import io.kestrel.testkit.network.ClientPool;
 import io.kestrel.testkit.network.LocalNetwork;
 import io.kestrel.testkit.network.LocalReplica;
@@ -20,20 +23,21 @@ import io.kestrel.testkit.network.Operators;
 import io.kestrel.testkit.network.Provisioner;
 import io.kestrel.testkit.network.ReplicaPlan;
 import io.kestrel.testkit.network.Tasks;
-import io.kestrel.testkit.runner.ClientLoad.SigningCounts;
+import io.kestrel.testkit.profile.MachineProfile;
+import io.kestrel.testkit.profile.MachineProfiler;
 import io.kestrel.testkit.workload.Topology;
 import io.kestrel.testkit.workload.Workload;
 import java.io.IOException;
-import java.lang.management.GarbageCollectorMXBean;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.FutureTask;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -41,9 +45,6 @@ import org.jspecify.annotations.Nullable;
 final class HostRun implements AutoCloseable {
   /** How far ahead a split run's start may be. Its preloaded history ends that long before it. */
   static final Duration MAX_START_DELAY = Duration.ofHours(1);
-
-  /** In a split run, the banks are funded this long before the warm-up, and then connect. */
-  private static final Duration CONNECT_LEAD = Duration.ofSeconds(10);
 
   /** How long open submissions, pending changes and lagging replicas get after the traffic. */
   private static final double DRAIN_SECONDS = 60;
@@ -53,7 +54,8 @@ final class HostRun implements AutoCloseable {
   private final HostRole role;
   private final RunOptions options;
   private final boolean isResumed;
-  private final ClientLoad load;
+  private final HostBanks banks;
+  private final MachineProfiler profiler;
   private final ClientPool operatorClients;
   private final Operators operators;
   private final LocalNetwork network;
@@ -79,7 +81,13 @@ final class HostRun implements AutoCloseable {
               + " topology.packets");
     }
     Path logDirectory = Files.createDirectories(options.outputDirectory().resolve("logs"));
-    load = new ClientLoad(plan, role);
+    profiler = new MachineProfiler(role.host());
+    banks =
+        new HostBanks(
+            plan.createBankPlan(),
+            role.bankIds(),
+            plan.countBankSockets(role.bankIds()),
+            OpenFileLimit.readMaxFileCount());
     operatorClients =
         new ClientPool(networkPlan.getGenesis(), networkPlan.getKeys(), ClientSettings.DEFAULT);
     CommandSigner signer = networkPlan.getKeys().createCommandSigner(networkPlan.getGenesis());
@@ -102,6 +110,7 @@ final class HostRun implements AutoCloseable {
   }
 
   HostRecord execute() throws IOException, InterruptedException {
+    banks.startProcesses(network.createScratchDirectory());
     long setupSize = startNetwork();
     connectOperators();
     if (archives != null) {
@@ -112,24 +121,30 @@ final class HostRun implements AutoCloseable {
     StateTracker tracker = new StateTracker(state, network, impairments, clock);
     EventRunner events = createEventRunner(tracker, clock);
     reportProgress("Warming up for %.0f s".formatted(workload.warmupSeconds()));
-    load.startTraffic(clock);
+    banks.startTraffic(clock);
     clock.sleepUntil(0);
-
-    Counters before = readCounters();
+    FutureTask<Optional<MachineProfile>> profile =
+        new FutureTask<>(
+            () ->
+                profiler.profileMachine(
+                    clock.getTimeUntil(workload.durationSeconds()), this::listProcesses));
+    Thread.ofPlatform().name("profiler").daemon().start(profile);
+    var _ = drainDelayErrors();
     network.getReplicas().forEach(LocalReplica::endWarmUp);
     reportProgress("Measuring for %.0f s".formatted(workload.durationSeconds()));
     events.fireEvents();
     clock.sleepUntil(workload.durationSeconds());
-    Counters after = readCounters();
+    Histogram delayErrorMicros = drainDelayErrors();
+    Optional<MachineProfile> machine =
+        Tasks.callWithin("profiling", NetworkSetup.STEP_TIMEOUT, profile::get);
 
     reportProgress("Waiting for open submissions and lagging replicas");
     double deadlineSeconds = workload.durationSeconds() + DRAIN_SECONDS;
     // In a split run, no machine knows when the others' submissions have ended.
     Polling.waitUntil(
-        () -> !role.isSplit() && load.isFinished() && events.areEventsOver(),
-        clock.getTimeUntil(deadlineSeconds));
-    List<FeedCredits> feeds = load.drainFeeds(clock.getTimeUntil(deadlineSeconds));
-    load.stopTraffic();
+        () -> !role.isSplit() && events.areEventsOver(), clock.getTimeUntil(deadlineSeconds));
+    banks.awaitCompletion(clock, deadlineSeconds);
+    List<LoadRecord> loads = banks.stopTraffic();
     Map<Integer, EventRecord> eventRecords = events.stopEvents();
     collector = new ReplicaCollector(network, tracker.queryState(NetworkState::getAllVoters));
     long requiredSize = collector.awaitCatchUp(clock.getTimeUntil(deadlineSeconds));
@@ -139,18 +154,13 @@ final class HostRun implements AutoCloseable {
         collector.collectRecords(),
         eventRecords,
         tracker.finishIntervals(),
-        load.getAnsweredReads(),
-        feeds,
-        after.signed.requestCount() - before.signed.requestCount(),
-        after.signed.transferCount() - before.signed.transferCount(),
-        Histograms.encode(after.delayErrorMicros),
-        Histograms.encode(load.getLagMicros()),
-        after.cpuTime.minus(before.cpuTime).toMillis() / 1000.0,
-        after.gcMillis - before.gcMillis);
+        loads,
+        Histograms.encode(delayErrorMicros),
+        machine.stream().toList());
   }
 
   List<SubmissionTable> getSubmissions() {
-    return load.getSubmissions();
+    return banks.getSubmissions();
   }
 
   /** Returns the longest whole ledger of a correct member, which lasts until {@link #close}. */
@@ -161,7 +171,7 @@ final class HostRun implements AutoCloseable {
 
   @Override
   public void close() {
-    load.close();
+    banks.close();
     operatorClients.close();
     network.close();
   }
@@ -189,7 +199,7 @@ final class HostRun implements AutoCloseable {
     if (preloadedCount == 0 && role.actsAsOperator()) {
       reportProgress(
           "Registering and funding %,d banks".formatted(workload.population().bankCount()));
-      setupSize = setup.provisionBanks(operatorClients, load::getOrPlanSubmissions);
+      setupSize = setup.provisionBanks(operatorClients, banks::getOrPlanSubmissions);
     }
     setup.saveOldDisks();
     return setupSize;
@@ -215,8 +225,10 @@ final class HostRun implements AutoCloseable {
   }
 
   private void connectBanks(long setupSize) throws IOException, InterruptedException {
-    if (role.warmupStart() != null && !isResumed) {
-      Duration slack = Duration.between(Instant.now(), role.warmupStart()).minus(CONNECT_LEAD);
+    Instant warmupStart = role.warmupStart();
+    if (warmupStart != null && !isResumed) {
+      Duration slack =
+          Duration.between(Instant.now(), warmupStart).minus(plan.computeConnectLead());
       if (slack.isNegative()) {
         throw new RunFailure(
             "the set-up took %.1f s too long; choose a later --start-at"
@@ -225,13 +237,25 @@ final class HostRun implements AutoCloseable {
       reportProgress("Ready %d s early".formatted(slack.toSeconds()));
       Thread.sleep(slack);
     }
-    Tasks.runWithin(
-        "connecting the banks", NetworkSetup.STEP_TIMEOUT, () -> load.connectBanks(setupSize));
+    if (role.bankIds().isEmpty()) {
+      return;
+    }
+    Instant start = Instant.now();
+    banks.connectBanks(setupSize);
+    reportProgress(
+        "Connected %,d banks in %d s; processes: %d"
+            .formatted(
+                role.bankIds().cardinality(),
+                Duration.between(start, Instant.now()).toSeconds(),
+                banks.listProcessIds().size()));
+    if (warmupStart != null && Instant.now().isAfter(warmupStart)) {
+      reportProgress(
+          "That ended %d s into the warm-up; spread the banks over more hosts"
+              .formatted(Duration.between(warmupStart, Instant.now()).toSeconds()));
+    }
   }
 
   private RunClock startClock() {
-    // The planned tables move to the old generation now, and not in pauses during the run.
-    System.gc();
     Instant now = Instant.now();
     Duration delay = Duration.between(now, Objects.requireNonNullElse(role.warmupStart(), now));
     return RunClock.createWithOriginIn(delay.plusNanos((long) (workload.warmupSeconds() * 1e9)));
@@ -251,25 +275,31 @@ final class HostRun implements AutoCloseable {
         clock);
   }
 
-  private Counters readCounters() {
+  /** Returns the emulator's lateness since the previous call. */
+  private Histogram drainDelayErrors() {
     Histogram delayErrorMicros = Histograms.createEmpty();
     network.getReplicas().forEach(replica -> replica.drainDelayErrors(delayErrorMicros));
-    return new Counters(
-        load.countSigned(),
-        delayErrorMicros,
-        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO),
-        ManagementFactory.getGarbageCollectorMXBeans().stream()
-            // A concurrent collector reports its cycles and its pauses separately.
-            .filter(bean -> !bean.getName().endsWith("Cycles"))
-            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-            .sum());
+    return delayErrorMicros;
+  }
+
+  private List<MachineProfiler.Target> listProcesses() {
+    List<MachineProfiler.Target> targets = new ArrayList<>();
+    for (long processId : banks.listProcessIds()) {
+      String name = "%s/banks-%d".formatted(role.host(), targets.size());
+      targets.add(new MachineProfiler.Target(name, MachineProfile.Role.BANKS, processId));
+    }
+    for (LocalReplica replica : network.getReplicas()) {
+      Long processId = replica.findProcessId();
+      if (processId != null) {
+        targets.add(
+            new MachineProfiler.Target(
+                replica.getPlan().getName(), MachineProfile.Role.REPLICA, processId));
+      }
+    }
+    return targets;
   }
 
   private void reportProgress(String message) {
     options.progress().accept(message);
   }
-
-  /** {@code delayErrorMicros} covers the time since the previous reading; the others are totals. */
-  private record Counters(
-      SigningCounts signed, Histogram delayErrorMicros, Duration cpuTime, long gcMillis) {}
 }

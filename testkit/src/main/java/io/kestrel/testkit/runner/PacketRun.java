@@ -3,15 +3,16 @@ package io.kestrel.testkit.runner;
 import io.kestrel.server.local.RunFailure;
 import io.kestrel.testkit.emulation.PacketRouter;
 import io.kestrel.testkit.network.Directories;
+import io.kestrel.testkit.network.JavaLauncher;
 import io.kestrel.testkit.report.Report;
 import io.kestrel.testkit.workload.PacketConditions;
 import io.kestrel.testkit.workload.RoundTrips;
 import io.kestrel.testkit.workload.Workload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,7 +28,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
  * PacketRouter}.
  */
 public final class PacketRun {
-  private static final int BASE_SETUP_SECONDS = 25;
+  private static final int BASE_SETUP_SECONDS = 15;
   private static final int SETUP_CORE_SECONDS_PER_REPLICA = 16;
   private static final int PRELOADED_ENTRIES_PER_SECOND = 20_000;
 
@@ -59,7 +60,7 @@ public final class PacketRun {
     try (PacketRouter router = new PacketRouter(roundTripMillis, conditions)) {
       Path hostsFile = writeHostsFile();
       SplitRun run = new SplitRun(workload, HostLayout.read(hostsFile, workload), options);
-      startHosts(router, hostsFile);
+      startHosts(router, hostsFile, run.createPlan(0).computeConnectLead());
       waitForHosts(hosts, regions);
       Report report = run.mergeRecords(regions.stream().map(directory::resolve).toList());
       reportCopies(report, router.getSentBytes());
@@ -79,7 +80,8 @@ public final class PacketRun {
     return Files.writeString(Files.createDirectories(directory).resolve("hosts.toml"), text);
   }
 
-  private void startHosts(PacketRouter router, Path hostsFile) throws IOException {
+  private void startHosts(PacketRouter router, Path hostsFile, Duration connectLead)
+      throws IOException {
     int replicaCount =
         workload.topology().replicaCounts().values().stream().reduce(0, Integer::sum);
     long preloadSeconds = workload.topology().preloadedEntryCount() / PRELOADED_ENTRIES_PER_SECOND;
@@ -87,6 +89,7 @@ public final class PacketRun {
         Math.ceilDiv(SETUP_CORE_SECONDS_PER_REPLICA, Runtime.getRuntime().availableProcessors());
     Instant warmupStart =
         Instant.now()
+            .plus(connectLead)
             .plusSeconds(
                 preloadSeconds + BASE_SETUP_SECONDS + (long) replicaCount * secondsPerReplica);
     Path logDirectory =
@@ -94,11 +97,7 @@ public final class PacketRun {
     for (int index = 0; index < regions.size(); index++) {
       Path hostDirectory = Files.createDirectory(directory.resolve(regions.get(index)));
       Files.createSymbolicLink(hostDirectory.resolve("logs"), logDirectory);
-      List<String> command = new ArrayList<>();
-      command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-      command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
-      command.addAll(List.of("-cp", System.getProperty("java.class.path")));
-      command.addAll(hostArguments);
+      List<String> command = new ArrayList<>(JavaLauncher.createOwnCommand(hostArguments));
       command.addAll(
           List.of(
               "--hosts=" + hostsFile,

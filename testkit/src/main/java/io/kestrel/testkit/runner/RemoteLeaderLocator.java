@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.OperatorClient;
 import io.kestrel.client.ReplicaReport;
+import io.kestrel.testkit.load.RunClock;
 import io.kestrel.testkit.network.ClientPool;
 import io.kestrel.testkit.network.ReplicaPlan;
 import io.kestrel.testkit.workload.Action;

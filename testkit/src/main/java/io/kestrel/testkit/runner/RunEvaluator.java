@@ -6,7 +6,9 @@ import io.kestrel.testkit.history.EventRecord;
 import io.kestrel.testkit.history.ReplicaRecord;
 import io.kestrel.testkit.history.RunRecord;
 import io.kestrel.testkit.history.SubmissionTable;
-import io.kestrel.testkit.report.FeedStatistics;
+import io.kestrel.testkit.load.LoadRecord;
+import io.kestrel.testkit.profile.MachineProfile;
+import io.kestrel.testkit.report.HarnessLimits;
 import io.kestrel.testkit.report.Report;
 import io.kestrel.testkit.report.ReportBuilder;
 import io.kestrel.testkit.report.ReportFiles;
@@ -18,9 +20,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** Merges the machines' records with a replica's ledger, checks them, and writes the output. */
@@ -39,9 +41,11 @@ final class RunEvaluator {
       List<SubmissionTable> submissions, EntrySource ledgerSource, RunOptions options)
       throws IOException {
     Path outputDirectory = Files.createDirectories(options.outputDirectory());
-    List<ReplicaRecord> replicas = concatenateLists(HostRecord::replicas);
+    List<ReplicaRecord> replicas =
+        hosts.stream().flatMap(host -> host.replicas().stream()).toList();
     List<AnsweredRead> reads =
-        concatenateLists(HostRecord::reads).stream()
+        streamLoads()
+            .flatMap(load -> load.reads().stream())
             .sorted(Comparator.comparingLong(AnsweredRead::startedMicros))
             .toList();
     int commonSize = findCommonSize(replicas);
@@ -68,19 +72,16 @@ final class RunEvaluator {
             mergeEvents(),
             firstHost.outages());
     double transfersPerSignature =
-        (double) sumValues(HostRecord::signedTransferCount)
-            / Math.max(1, sumValues(HostRecord::signedRequestCount));
+        (double) sumValues(LoadRecord.Usage::signedTransferCount)
+            / Math.max(1, sumValues(LoadRecord.Usage::signedRequestCount));
     Report report =
         ReportBuilder.buildReport(
             plan.workload(),
             run,
             countIssuedReads(),
             transfersPerSignature,
-            FeedStatistics.computeByRegion(
-                run.regions(),
-                plan.traffic().getBanks(),
-                submissions,
-                concatenateLists(HostRecord::feeds)),
+            streamLoads().flatMap(load -> load.feeds().stream()).toList(),
+            listMachines(),
             summarizeHarness());
     ReportFiles.writeReport(outputDirectory, plan.workload(), run, report);
     if (!options.reportOnly()) {
@@ -150,16 +151,24 @@ final class RunEvaluator {
   }
 
   private Report.Harness summarizeHarness() {
+    Report.Lateness linkDelayError = summarizeLateness(hosts.stream().map(HostRecord::delayErrors));
+    Report.Lateness submissionLag =
+        summarizeLateness(streamLoads().map(LoadRecord::submissionLags));
+    Report.Lateness sdkLag = summarizeLateness(streamLoads().map(load -> load.usage().sdkLags()));
+    boolean isOutOfFiles = streamLoads().anyMatch(load -> load.usage().isOutOfFiles());
     return new Report.Harness(
-        summarizeLateness(HostRecord::delayErrors),
-        summarizeLateness(HostRecord::submissionLags),
-        hosts.stream().mapToDouble(HostRecord::cpuSeconds).sum(),
-        sumValues(HostRecord::gcMillis));
+        linkDelayError,
+        submissionLag,
+        sdkLag,
+        streamLoads().mapToDouble(load -> load.usage().cpuSeconds()).sum(),
+        sumValues(LoadRecord.Usage::gcMillis),
+        HarnessLimits.findLimits(
+            submissionLag, sdkLag, linkDelayError, isOutOfFiles, listMachines()));
   }
 
-  private Report.Lateness summarizeLateness(Function<HostRecord, byte[]> encodedHistogram) {
+  private static Report.Lateness summarizeLateness(Stream<byte[]> encodedHistograms) {
     Histogram micros = Histograms.createEmpty();
-    hosts.forEach(host -> micros.add(Histograms.decode(encodedHistogram.apply(host))));
+    encodedHistograms.map(Histograms::decode).forEach(micros::add);
     return new Report.Lateness(
         micros.getTotalCount(),
         micros.getValueAtPercentile(50) / 1000.0,
@@ -167,11 +176,15 @@ final class RunEvaluator {
         micros.getMaxValue() / 1000.0);
   }
 
-  private <T> List<T> concatenateLists(Function<HostRecord, List<T>> list) {
-    return hosts.stream().map(list).flatMap(List::stream).toList();
+  private List<MachineProfile> listMachines() {
+    return hosts.stream().flatMap(host -> host.machines().stream()).toList();
   }
 
-  private long sumValues(ToLongFunction<HostRecord> value) {
-    return hosts.stream().mapToLong(value).sum();
+  private Stream<LoadRecord> streamLoads() {
+    return hosts.stream().flatMap(host -> host.loads().stream());
+  }
+
+  private long sumValues(ToLongFunction<LoadRecord.Usage> value) {
+    return streamLoads().map(LoadRecord::usage).mapToLong(value).sum();
   }
 }

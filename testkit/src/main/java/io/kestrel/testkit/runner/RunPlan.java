@@ -1,12 +1,14 @@
 package io.kestrel.testkit.runner;
 
 import io.kestrel.support.InputException;
-import io.kestrel.support.OpenFileLimit;
 import io.kestrel.testkit.history.LedgerTable;
 import io.kestrel.testkit.history.SubmissionTable;
+import io.kestrel.testkit.load.BankPlan;
 import io.kestrel.testkit.network.NetworkPlan;
 import io.kestrel.testkit.traffic.TrafficPlanner;
 import io.kestrel.testkit.workload.Workload;
+import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -18,7 +20,10 @@ record RunPlan(
   private static final double MAX_HEAP_SHARE_FOR_TABLES = 0.8;
 
   private static final int MAX_ROW_COUNT = 1_000_000_000;
-  private static final int RESERVED_FILE_COUNT = 500;
+  private static final Duration BASE_CONNECT_LEAD = Duration.ofSeconds(10);
+
+  /** A TLS handshake and a login. */
+  private static final Duration CONNECT_TIME_PER_SOCKET = Duration.ofMillis(1);
 
   static RunPlan create(
       Workload workload, String engineName, NetworkPlan.AddressAllocator addressAllocator) {
@@ -59,22 +64,34 @@ record RunPlan(
         .toList();
   }
 
-  /** Refuses a run whose banks on this machine would need more sockets than it can open. */
-  void requireEnoughOpenFiles(HostRole role) {
-    long fileCount = RESERVED_FILE_COUNT;
-    for (int region : listRegionsWithBanks()) {
-      String name = network.getRegions().get(region);
-      if (role.runsBanks().test(name)) {
-        fileCount +=
-            (long) traffic.getBanks().getBankCount(region) * network.getReplicas(name).size();
-      }
-    }
-    long maxFileCount = OpenFileLimit.readMaxFileCount();
-    if (workload.traffic().connectionPerBank() && fileCount > maxFileCount) {
-      throw new InputException(
-          "connection_per_bank needs %d open files, but the limit is %d; lower population.banks, or raise 'ulimit -Hn'"
-              .formatted(fileCount, maxFileCount));
-    }
+  BankPlan createBankPlan() {
+    return new BankPlan(workload, traffic, network.getGenesis(), network.getKeys());
+  }
+
+  /** Returns the sockets of those of {@code bankIds} that have a connection of their own. */
+  long countBankSockets(BitSet bankIds) {
+    int[] replicaCounts =
+        network.getRegions().stream()
+            .mapToInt(region -> network.getReplicas(region).size())
+            .toArray();
+    return workload.traffic().connectionPerBank()
+        ? bankIds.stream()
+            .mapToLong(id -> replicaCounts[traffic.getBanks().getHomeRegionIndex(id)])
+            .sum()
+        : 0;
+  }
+
+  /**
+   * Returns how long before the warm-up of a split run the banks are funded, and start to connect.
+   * It suffices for a machine that runs all banks of the largest region.
+   */
+  Duration computeConnectLead() {
+    long maxSocketCount =
+        listRegionsWithBanks().stream()
+            .mapToLong(region -> countBankSockets(traffic.getBanks().getBankIds(region)))
+            .max()
+            .orElse(0);
+    return BASE_CONNECT_LEAD.plus(CONNECT_TIME_PER_SOCKET.multipliedBy(maxSocketCount));
   }
 
   /** Refuses a run whose whole record would not fit this JVM, before it takes any time. */

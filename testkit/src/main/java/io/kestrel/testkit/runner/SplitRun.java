@@ -7,7 +7,9 @@ import io.kestrel.protocol.crypto.Sha256;
 import io.kestrel.server.local.RunFailure;
 import io.kestrel.support.InputException;
 import io.kestrel.testkit.history.SubmissionTable;
+import io.kestrel.testkit.load.OutcomeFiles;
 import io.kestrel.testkit.report.Report;
+import io.kestrel.testkit.report.TimeTables;
 import io.kestrel.testkit.runner.HostFiles.Manifest;
 import io.kestrel.testkit.workload.Workload;
 import java.io.IOException;
@@ -42,10 +44,10 @@ public final class SplitRun {
   }
 
   /**
-   * Runs the part of {@code host} and writes its record. If a power loss left the host's replica
-   * data behind, the replicas continue from it.
+   * Runs the part of {@code host}, writes its record, and returns the tables of where its time
+   * went. If a power loss left the host's replica data behind, the replicas continue from it.
    */
-  public void runHost(String host, Instant warmupStart) throws IOException, InterruptedException {
+  public String runHost(String host, Instant warmupStart) throws IOException, InterruptedException {
     RunPlan plan = createPlan(warmupStart.getEpochSecond());
     String runId = computeRunId(plan);
     HostRole role = layout.createRole(host, warmupStart);
@@ -62,11 +64,12 @@ public final class SplitRun {
       ledger.ifPresent(files::linkLedger);
       long ledgerSize = ledger.map(StoppedLedger::size).orElse(0L);
       for (SubmissionTable table : run.getSubmissions()) {
-        files.writeOutcomes(table);
+        new OutcomeFiles(files.directory(), role.bankIds()).writeOutcomes(table);
       }
       files.writeManifest(
           new Manifest(
               HostFiles.VERSION, host, runId, warmupStart.getEpochSecond(), ledgerSize, record));
+      return TimeTables.formatHost(record.machines(), record.replicas());
     }
   }
 
@@ -104,7 +107,13 @@ public final class SplitRun {
     List<SubmissionTable> submissions = new ArrayList<>();
     for (int region : plan.listRegionsWithBanks()) {
       SubmissionTable table = plan.traffic().planSubmissions(region);
-      requireNonNull(filesByHost.get(layout.getClientHost(table.getRegion()))).readOutcomes(table);
+      for (String host : layout.getHosts()) {
+        if (!layout.getBankIds(host).isEmpty()) {
+          new OutcomeFiles(
+                  requireNonNull(filesByHost.get(host)).directory(), layout.getBankIds(host))
+              .readOutcomes(table);
+        }
+      }
       submissions.add(table);
     }
     return new RunEvaluator(plan, manifests.stream().map(Manifest::record).toList())
@@ -138,10 +147,7 @@ public final class SplitRun {
           "--start-at is %d s from now, expected 0 to %d s"
               .formatted(delay.toSeconds(), HostRun.MAX_START_DELAY.toSeconds()));
     }
-    boolean runsBanks =
-        plan.listRegionsWithBanks().stream()
-            .map(plan.network().getRegions()::get)
-            .anyMatch(role.runsBanks());
+    boolean runsBanks = !role.bankIds().isEmpty();
     if (isResumed && (runsBanks || role.actsAsOperator() || !plan.events().isEmpty())) {
       throw new InputException(
           "this host has run before; only a host without banks, in a workload without events, can"

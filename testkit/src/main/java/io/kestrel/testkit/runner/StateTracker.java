@@ -1,6 +1,7 @@
 package io.kestrel.testkit.runner;
 
 import io.kestrel.testkit.history.AvailabilityInterval;
+import io.kestrel.testkit.load.RunClock;
 import io.kestrel.testkit.network.LocalNetwork;
 import io.kestrel.testkit.network.ReplicaPlan;
 import io.kestrel.testkit.workload.Action;

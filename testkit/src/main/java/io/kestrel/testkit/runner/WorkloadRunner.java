@@ -21,7 +21,8 @@ public final class WorkloadRunner {
           RunPlan.create(workload, options.engineName(), (_, _) -> ports.reserveAddress());
       plan.requireEnoughHeap();
       Path directory = options.dataDirectory().resolve("kestrel-" + UUID.randomUUID());
-      try (HostRun run = new HostRun(plan, HostRole.WHOLE_RUN, options, directory)) {
+      try (HostRun run =
+          new HostRun(plan, HostRole.createForWholeRun(workload), options, directory)) {
         HostRecord record = run.execute();
         EntrySource ledger =
             run.stopReplicas()

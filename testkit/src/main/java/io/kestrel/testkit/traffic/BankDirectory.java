@@ -5,6 +5,7 @@ import io.kestrel.testkit.history.AccountRules;
 import io.kestrel.testkit.history.TransferFields;
 import io.kestrel.testkit.workload.Population;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 
@@ -79,6 +80,12 @@ public final class BankDirectory implements AccountRules {
 
   public int getFirstBankId(int regionIndex) {
     return firstBankIds[regionIndex];
+  }
+
+  public BitSet getBankIds(int regionIndex) {
+    BitSet bankIds = new BitSet();
+    bankIds.set(firstBankIds[regionIndex], firstBankIds[regionIndex + 1]);
+    return bankIds;
   }
 
   public int getIssuerBankId() {

@@ -8,7 +8,7 @@ import java.util.OptionalDouble;
  *
  * @param regionShares each genesis region's share of the rate, in topology order; the sum is 1
  * @param readShares the same for {@code readsPerSecond}
- * @param feedShare the share of each region's banks that read their feed
+ * @param feedShare the share of each region's banks that read their feed; 1 if payees answer
  * @param connectionPerBank whether each bank has its own SDK connection
  */
 public record Traffic(
@@ -27,6 +27,10 @@ public record Traffic(
     double feedShare,
     boolean connectionPerBank,
     OperationShares operations) {
+
+  public Traffic {
+    feedShare = operations.requiresFeeds() ? 1 : feedShare;
+  }
 
   /** The layout of transfer IDs. */
   public enum IdKind {
@@ -47,7 +51,16 @@ public record Traffic(
       double reservationShare,
       double groupShare,
       double returnShare,
-      OptionalDouble massExpirySeconds) {}
+      OptionalDouble massExpirySeconds) {
+    public boolean answersReservations() {
+      return reservationShare > 0 && massExpirySeconds.isEmpty();
+    }
+
+    /** Returns whether payees act on what they receive, which only their feeds tell them. */
+    boolean requiresFeeds() {
+      return answersReservations() || returnShare > 0;
+    }
+  }
 
   /** A closed interval. */
   public record Range(double min, double max) {}

@@ -35,6 +35,19 @@ public record Workload(
         events);
   }
 
+  public Workload removeEvents() {
+    return new Workload(
+        name,
+        seed,
+        warmupSeconds,
+        durationSeconds,
+        topology,
+        tuningTable,
+        population,
+        traffic,
+        List.of());
+  }
+
   /** Returns the regions of the genesis followed by those that events add. */
   public List<String> getAllRegions() {
     List<String> regions = new ArrayList<>(topology.getRegions());

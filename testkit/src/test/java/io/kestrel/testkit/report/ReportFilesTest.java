@@ -11,6 +11,8 @@ import io.kestrel.testkit.workload.WorkloadParser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +26,7 @@ class ReportFilesTest {
       WorkloadParser.parseText("name = '<script>'\nduration_s = 30");
 
   private final SampleRun run = new SampleRun();
+  private final List<String> harnessLimits = new ArrayList<>();
   @TempDir private Path directory;
 
   @Test
@@ -67,6 +70,20 @@ class ReportFilesTest {
     assertThat(report.at("/regions/frankfurt/p50_ms").asDouble()).isEqualTo(300);
     assertThat(report.at("/regions/frankfurt/longest_stall_ms").isNull()).isTrue();
     assertThat(report.at("/worst_region_p99_ms").isNull()).isTrue();
+    assertThat(report.at("/seconds").toString())
+        .isEqualTo(
+            """
+            {"half_p99_ms":300.0,"ninety_p99_ms":300.0,"last_p99_ms":null,"last_start_s":29.0}\
+            """);
+  }
+
+  @Test
+  void saysWhenTheLoadGeneratorWasALimit() throws IOException {
+    harnessLimits.add("a bank process reached its limit of open files");
+
+    assertThat(writeFiles().at("/harness/limits")).hasSize(1);
+    assertThat(Files.readString(directory.resolve("report.html")))
+        .contains("The load generator was a limit", harnessLimits.getFirst());
   }
 
   @Test
@@ -120,8 +137,9 @@ class ReportFilesTest {
   private JsonNode writeFiles() throws IOException {
     RunRecord record = run.toRecord();
     Report.Lateness lateness = new Report.Lateness(0, 0, 0, 0);
-    Report.Harness harness = new Report.Harness(lateness, lateness, 0, 0);
-    Report report = ReportBuilder.buildReport(WORKLOAD, record, 0, 1, Map.of(), harness);
+    Report.Harness harness = new Report.Harness(lateness, lateness, lateness, 0, 0, harnessLimits);
+    Report report =
+        ReportBuilder.buildReport(WORKLOAD, record, 0, 1, List.of(), List.of(), harness);
     ReportFiles.writeReport(directory, WORKLOAD, record, report);
     ReportFiles.writeRecord(directory, record);
     return new JsonMapper().readTree(directory.resolve("report.json"));

@@ -3,10 +3,6 @@ package io.kestrel.testkit.runner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.testkit.history.SubmissionTable;
-import io.kestrel.testkit.history.SubmissionTable.Status;
-import io.kestrel.testkit.traffic.TrafficPlanner;
 import io.kestrel.testkit.workload.Workload;
 import io.kestrel.testkit.workload.WorkloadParser;
 import java.io.IOException;
@@ -59,16 +55,28 @@ class SplitRunTest {
   }
 
   @Test
-  void outcomesSurviveTheHostsFiles() throws IOException {
-    SubmissionTable written = new TrafficPlanner(WORKLOAD).planSubmissions(0);
-    SubmissionTable read = new TrafficPlanner(WORKLOAD).planSubmissions(0);
-    written.recordReceipt(0, Status.CONFLICT, -7, 9, ResultCode.INSUFFICIENT_FUNDS);
-    written.recordStatus(5, Status.REFUSED, 11);
+  void spreadsARegionsBanksOverItsClientHosts() throws IOException {
+    Workload workload =
+        WorkloadParser.parseText(
+            """
+            topology.replicas = { frankfurt = 7, lagos = 4 }
+            population.banks = 8
+            traffic = { region_share = { frankfurt = 0.625, lagos = 0.375 }, connection_per_bank = true }
+            """);
+    String text =
+        """
+        regions.frankfurt = { replicas = ["node0"], clients = ["node1", "node2"] }
+        regions.lagos = { replicas = ["node3"], clients = "node2" }
+        """;
+    HostLayout hosts =
+        HostLayout.read(Files.writeString(directory.resolve("hosts.toml"), text), workload);
+    RunPlan plan = RunPlan.create(workload, "linear", hosts.createAllocator());
 
-    new HostFiles(directory).writeOutcomes(written);
-    new HostFiles(directory).readOutcomes(read);
-
-    assertThat(read).usingRecursiveComparison().isEqualTo(written);
+    assertThat(hosts.getHosts()).containsExactly("node1", "node2", "node0", "node3");
+    assertThat(hosts.getBankIds("node0").stream()).isEmpty();
+    assertThat(hosts.getBankIds("node1").stream()).containsExactly(1, 3, 5);
+    assertThat(hosts.getBankIds("node2").stream()).containsExactly(2, 4, 6, 7, 8);
+    assertThat(plan.countBankSockets(hosts.getBankIds("node2"))).isEqualTo(2 * 7 + 3 * 4);
   }
 
   @Test
@@ -106,15 +114,12 @@ class SplitRunTest {
   }
 
   @Test
-  void manifestOfVersion1HasTheKeysOfTheWorkloadsSeed() throws IOException {
-    Files.writeString(directory.resolve("host.json"), "{\"version\": 1, \"ledgerSize\": 0}");
+  void refusesAManifestOfAnotherRelease() throws IOException {
+    Files.writeString(
+        directory.resolve("host.json"), "{\"version\": 2, \"record\": {\"reads\": []}}");
 
-    RunPlan plan =
-        createRun().createPlan(new HostFiles(directory).readManifest().startEpochSecond());
-
-    assertThat(SplitRun.computeRunId(plan))
-        .isEqualTo(
-            SplitRun.computeRunId(RunPlan.create(WORKLOAD, "linear", layout.createAllocator())));
+    assertThatThrownBy(new HostFiles(directory)::readManifest)
+        .hasMessageContaining("has version=2, expected 3");
   }
 
   private SplitRun createRun() {

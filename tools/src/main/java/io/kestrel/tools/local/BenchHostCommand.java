@@ -39,10 +39,13 @@ public final class BenchHostCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    options.createRun(output).runHost(host, warmupStart);
+    String timeTables = options.createRun(output).runHost(host, warmupStart);
     output.print(
         Map.of("host", host),
-        "Wrote the record of " + host + ". Pass every host's directory to 'kestrel bench-merge'.");
+        timeTables
+            + "Wrote the record of "
+            + host
+            + ". Pass every host's directory to 'kestrel bench-merge'.");
     return ExitCode.OK;
   }
 }

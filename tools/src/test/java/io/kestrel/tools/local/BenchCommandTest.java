@@ -1,14 +1,20 @@
 package io.kestrel.tools.local;
 
 import static io.kestrel.cli.CommandResult.runCommand;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.CommandResult;
+import io.kestrel.cli.Main;
+import io.kestrel.testkit.network.JavaLauncher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
 import tools.jackson.databind.JsonNode;
@@ -95,6 +101,54 @@ class BenchCommandTest {
         .hasSize(4)
         .allMatch(event -> event.get("completed_s").isNumber());
     assertThat(report.at("/regions/lagos/refused").asLong()).isPositive();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void banksBeyondTheOpenFileLimitRunInFurtherProcessesAndPayEachOther()
+      throws IOException, InterruptedException {
+    Path file =
+        writeWorkload(
+            """
+            warmup_s = 5
+            duration_s = 3
+            topology.replicas = { lagos = 4 }
+            population = { banks = 160, payer_zipf = 0, payee_zipf = 0 }
+            [traffic]
+            rate = [[0, 50]]
+            reservation_share = 0.5
+            return_share = 0.2
+            reads_per_s = 10
+            connection_per_bank = true
+            """);
+    Path output = directory.resolve("output");
+    List<String> command =
+        new ArrayList<>(List.of("sh", "-c", "ulimit -n 1100 && exec \"$@\"", "sh"));
+    command.addAll(
+        JavaLauncher.createOwnCommand(
+            List.of(
+                Main.class.getName(),
+                "bench",
+                file.toString(),
+                "--output-directory=" + output,
+                "--data-directory=" + directory.resolve("data"))));
+
+    Process runner = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String text = new String(runner.getInputStream().readAllBytes(), UTF_8);
+
+    assertThat(runner.waitFor()).as(text).isZero();
+    assertThat(text).contains("bank processes: 2, machines: 1", "machine busy", "whole payments");
+    JsonNode report = new JsonMapper().readTree(output.resolve("report.json"));
+    assertThat(report.at("/reads/answered")).isEqualTo(report.at("/reads/issued"));
+    for (JsonNode deliveries : List.of(report.at("/payments/lagos"), report.at("/feeds/lagos"))) {
+      assertThat(deliveries.get("delivered").asLong())
+          .isPositive()
+          .isEqualTo(deliveries.get("expected").asLong());
+    }
+    assertThat(report.at("/payments/lagos/p50_ms").asDouble())
+        .isGreaterThan(report.at("/regions/lagos/p50_ms").asDouble());
+    assertThat(Files.readString(output.resolve("ledger.csv"))).contains("return");
+    assertThat(directory.resolve("data")).isEmptyDirectory();
   }
 
   @Test

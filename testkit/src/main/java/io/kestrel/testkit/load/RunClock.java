@@ -1,29 +1,29 @@
-package io.kestrel.testkit.runner;
+package io.kestrel.testkit.load;
 
 import java.time.Duration;
 
 /** The time of a run, counted from the end of the warm-up at {@code originNanos}. */
-record RunClock(long originNanos) {
+public record RunClock(long originNanos) {
 
   /** Returns a clock whose time 0 is {@code delay} from now. */
-  static RunClock createWithOriginIn(Duration delay) {
+  public static RunClock createWithOriginIn(Duration delay) {
     return new RunClock(System.nanoTime() + delay.toNanos());
   }
 
-  long getMicros() {
+  public long getMicros() {
     return Math.floorDiv(System.nanoTime() - originNanos, 1000);
   }
 
-  double getSeconds() {
+  public double getSeconds() {
     return getMicros() / 1e6;
   }
 
   /** Returns the time left until {@code timeSeconds}; negative once that has passed. */
-  Duration getTimeUntil(double timeSeconds) {
+  public Duration getTimeUntil(double timeSeconds) {
     return Duration.ofNanos(originNanos + (long) (timeSeconds * 1e9) - System.nanoTime());
   }
 
-  void sleepUntil(double timeSeconds) throws InterruptedException {
+  public void sleepUntil(double timeSeconds) throws InterruptedException {
     Thread.sleep(getTimeUntil(timeSeconds));
   }
 }

@@ -1,14 +1,12 @@
-package io.kestrel.testkit.runner;
+package io.kestrel.testkit.load;
 
 import io.kestrel.client.BankClient;
 import io.kestrel.client.RegionConnection;
-import io.kestrel.client.Signer;
 import io.kestrel.client.Verified;
 import io.kestrel.client.state.ClientState;
 import io.kestrel.client.state.ClientStateStore;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.testkit.history.AnsweredRead;
-import io.kestrel.testkit.network.NetworkPlan;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -25,14 +23,14 @@ final class FreshnessProbe implements ClientStateStore {
   private static final int READS_PER_PROCESS = 25;
   private static final Duration READ_INTERVAL = Duration.ofMillis(200);
 
-  private final NetworkPlan network;
+  private final BankPlan plan;
   private final String region;
   private final int bankId;
   private final Queue<AnsweredRead> reads = new ConcurrentLinkedQueue<>();
   private @Nullable ClientState storedState;
 
-  FreshnessProbe(NetworkPlan network, String region, int bankId) {
-    this.network = network;
+  FreshnessProbe(BankPlan plan, String region, int bankId) {
+    this.plan = plan;
     this.region = region;
     this.bankId = bankId;
   }
@@ -54,9 +52,8 @@ final class FreshnessProbe implements ClientStateStore {
   void readUntilInterrupted(RunClock clock) {
     for (int process = 1; ; process++) {
       try (RegionConnection connection =
-          RegionConnection.builder(network.getGenesis(), region).stateStore(this).open()) {
-        BankClient bank =
-            connection.openBank(bankId, 0, Signer.create(network.getKeys().getBankKey(bankId)));
+          RegionConnection.builder(plan.genesis(), region).stateStore(this).open()) {
+        BankClient bank = connection.openBank(bankId, 0, plan.createSigner(bankId));
         for (int index = 0; index < READS_PER_PROCESS; index++) {
           readHead(bank, process, clock);
           Thread.sleep(READ_INTERVAL);

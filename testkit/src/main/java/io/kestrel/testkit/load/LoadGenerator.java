@@ -1,4 +1,4 @@
-package io.kestrel.testkit.runner;
+package io.kestrel.testkit.load;
 
 import io.kestrel.client.BankClient;
 import io.kestrel.client.Outcome;
@@ -14,6 +14,7 @@ import io.kestrel.testkit.history.SubmissionTable.Status;
 import io.kestrel.testkit.history.TransferFields;
 import io.kestrel.testkit.traffic.ScheduledRead;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -23,13 +24,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Issues one region's planned submissions and reads, open loop: a call is made when it is due,
- * however many are unanswered. Each of a few threads issues those of its banks, and the SDK's
- * thread records the outcomes.
+ * Issues the planned submissions and reads of some banks of one region, open loop: a call is made
+ * when it is due, however many are unanswered. Each of a few threads issues those of its banks, and
+ * the SDK's thread records the outcomes.
  */
 final class LoadGenerator {
   /** Arrivals closer than this share a wake-up. The wait counts toward their latency. */
@@ -39,7 +41,11 @@ final class LoadGenerator {
 
   private final SubmissionTable submissions;
   private final List<ScheduledRead> reads;
-  private final int firstBankId;
+
+  /** By bank ID, the index in {@link #banks}; -1 for a bank of another process. */
+  private final int[] bankIndexes;
+
+  private final FeedTargets feedTargets;
   private final List<BankClient> banks;
   private final OperationSubmitter submitter;
 
@@ -54,19 +60,29 @@ final class LoadGenerator {
   private final AtomicInteger openCount;
   private final Histogram lagMicros = Histograms.createEmpty();
 
-  /** {@code banks} have consecutive IDs. */
+  /** {@code banks} have ascending IDs. The calls of all other banks are left out. */
   LoadGenerator(
       SubmissionTable submissions,
       List<ScheduledRead> reads,
       List<BankClient> banks,
-      OperationSubmitter submitter) {
+      OperationSubmitter submitter,
+      FeedTargets feedTargets) {
     this.submitter = submitter;
     this.submissions = submissions;
-    this.reads = reads;
     this.banks = banks;
-    firstBankId = banks.getFirst().getBankId();
+    this.feedTargets = feedTargets;
+    bankIndexes = new int[banks.getLast().getBankId() + 1];
+    Arrays.fill(bankIndexes, -1);
+    for (int index = 0; index < banks.size(); index++) {
+      bankIndexes[banks.get(index).getBankId()] = index;
+    }
+    this.reads = reads.stream().filter(read -> findBankIndex(read.bankId()) >= 0).toList();
     latestReceiptRows = new AtomicIntegerArray(banks.size());
-    openCount = new AtomicInteger(submissions.getRowCount() + reads.size());
+    long submissionCount =
+        IntStream.range(0, submissions.getRowCount())
+            .filter(row -> findBankIndex(submissions.getBankId(row)) >= 0)
+            .count();
+    openCount = new AtomicInteger((int) submissionCount + this.reads.size());
   }
 
   /**
@@ -87,7 +103,7 @@ final class LoadGenerator {
     int readIndex = threadIndex == 0 ? 0 : reads.size();
     while (!Thread.currentThread().isInterrupted()) {
       while (row < submissions.getRowCount()
-          && submissions.getBankId(row) % threadCount != threadIndex) {
+          && !isIssuedBy(submissions.getBankId(row), threadIndex, threadCount)) {
         row++;
       }
       long submissionMicros =
@@ -130,28 +146,33 @@ final class LoadGenerator {
     return lagMicros;
   }
 
+  private int findBankIndex(int bankId) {
+    return bankId < bankIndexes.length ? bankIndexes[bankId] : -1;
+  }
+
+  private boolean isIssuedBy(int bankId, int threadIndex, int threadCount) {
+    int bankIndex = findBankIndex(bankId);
+    return bankIndex >= 0 && bankIndex % threadCount == threadIndex;
+  }
+
   private void submitTransfer(int row, RunClock clock) {
     TransferFields transfer = submissions.getTransfer(row);
-    int bankIndex = transfer.bankId() - firstBankId;
+    int bankIndex = findBankIndex(transfer.bankId());
+    long payeeAccount = transfer.payeeAccount();
     var _ =
         submitter
             .submitTransfer(banks.get(bankIndex), transfer)
-            .thenAccept(outcome -> recordOutcome(row, bankIndex, outcome, clock.getMicros()));
+            .thenAccept(
+                outcome -> recordOutcome(row, bankIndex, payeeAccount, outcome, clock.getMicros()));
   }
 
-  private void recordOutcome(int row, int bankIndex, Outcome outcome, long timeMicros) {
+  private void recordOutcome(
+      int row, int bankIndex, long payeeAccount, Outcome outcome, long timeMicros) {
     switch (outcome) {
       case Outcome.Saved(TransferReceipt receipt) -> {
         recordReceipt(row, Status.SAVED, receipt, timeMicros);
         latestReceiptRows.setRelease(bankIndex, row + 1);
-        CompletableFuture<?> answer =
-            submissions.getKind(row) == SubmissionTable.Kind.NEW
-                ? submitter.answerAsPayee(receipt)
-                : null;
-        if (answer != null) {
-          openCount.incrementAndGet();
-          var _ = answer.whenComplete((_, _) -> openCount.decrementAndGet());
-        }
+        feedTargets.recordReceipt(payeeAccount, receipt);
       }
       case Outcome.Conflict(TransferReceipt receipt) ->
           recordReceipt(row, Status.CONFLICT, receipt, timeMicros);
@@ -166,7 +187,7 @@ final class LoadGenerator {
   }
 
   private void issueRead(ScheduledRead read, RunClock clock) {
-    BankClient bank = banks.get(read.bankId() - firstBankId);
+    BankClient bank = banks.get(findBankIndex(read.bankId()));
     long startedMicros = clock.getMicros();
     CompletableFuture<Answer> answer =
         switch (read.kind()) {
@@ -206,7 +227,7 @@ final class LoadGenerator {
 
   /** A bank without a receipt asks for an ID that it never uses, and gets a certified absence. */
   private CompletableFuture<Answer> lookUpLatestTransfer(BankClient bank) {
-    int row = latestReceiptRows.getAcquire(bank.getBankId() - firstBankId) - 1;
+    int row = latestReceiptRows.getAcquire(findBankIndex(bank.getBankId())) - 1;
     UUID id = row < 0 ? new UUID(0, 0) : submissions.getTransfer(row).getId();
     return bank.findTransfer(id)
         .thenApply(
