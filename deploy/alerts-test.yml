@@ -4,14 +4,14 @@ tests:
   - name: one lying replica neither raises nor hides a region's alert
     interval: 1m
     input_series:
-      - {series: 'kestrel_ready{region="lagos", instance="a"}', values: 1x9}
-      - {series: 'kestrel_ready{region="lagos", instance="b"}', values: 0x9}
-      - {series: 'kestrel_ready{region="lagos", instance="c"}', values: 0x9}
-      - {series: 'kestrel_ready{region="lagos", instance="d"}', values: 0x9}
-      - {series: 'kestrel_ready{region="sydney", instance="e"}', values: 0x9}
-      - {series: 'kestrel_ready{region="sydney", instance="f"}', values: 1x9}
-      - {series: 'kestrel_ready{region="sydney", instance="g"}', values: 1x9}
-      - {series: 'kestrel_ready{region="sydney", instance="h"}', values: 1x9}
+      - {series: 'kestrel_serving{region="lagos", instance="a"}', values: 1x9}
+      - {series: 'kestrel_serving{region="lagos", instance="b"}', values: 0x9}
+      - {series: 'kestrel_serving{region="lagos", instance="c"}', values: 0x9}
+      - {series: 'kestrel_serving{region="lagos", instance="d"}', values: 0x9}
+      - {series: 'kestrel_serving{region="sydney", instance="e"}', values: 0x9}
+      - {series: 'kestrel_serving{region="sydney", instance="f"}', values: 1x9}
+      - {series: 'kestrel_serving{region="sydney", instance="g"}', values: 1x9}
+      - {series: 'kestrel_serving{region="sydney", instance="h"}', values: 1x9}
     alert_rule_test:
       - eval_time: 5m
         alertname: KestrelRegionRefusesWrites
@@ -22,7 +22,7 @@ tests:
   - name: the replicas of a pending or retired region do not page
     interval: 1m
     input_series:
-      - {series: 'kestrel_ready{region="lagos", instance="a"}', values: 0x9}
+      - {series: 'kestrel_serving{region="lagos", instance="a"}', values: 0x9}
       - {series: 'kestrel_is_voter{region="lagos", instance="a"}', values: 0x9}
       - {series: 'kestrel_history_complete{region="lagos", instance="a"}', values: 1x9}
     alert_rule_test:
@@ -39,6 +39,26 @@ tests:
         exp_alerts:
           - exp_labels: {region: lagos, severity: critical}
             exp_annotations: {summary: lagos cannot lose another voter.}
+
+  - name: incomplete voters warn without a margin, and page below a quorum
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_quorum_margin{region="lagos", instance="a"}', values: 0x4 -1x4}
+      - {series: 'kestrel_incomplete_voters{region="lagos", instance="a"}', values: 1x4 2x4}
+      - {series: 'kestrel_quorum_margin{region="sydney", instance="b"}', values: 3x9}
+      - {series: 'kestrel_incomplete_voters{region="sydney", instance="b"}', values: 1x9}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: KestrelHistoryAtRisk, exp_alerts: []}
+      - eval_time: 4m
+        alertname: KestrelNoQuorumMargin
+        exp_alerts:
+          - exp_labels: {region: lagos, severity: warning}
+            exp_annotations: {summary: lagos cannot lose another voter until its history is complete. Keep every disk.}
+      - eval_time: 7m
+        alertname: KestrelHistoryAtRisk
+        exp_alerts:
+          - exp_labels: {region: lagos, severity: critical}
+            exp_annotations: {summary: "Fewer than a quorum of lagos hold its history. Keep every disk, and run kestrel status."}
 
   - name: only a backfill without progress alerts
     interval: 1m
@@ -73,19 +93,19 @@ tests:
       - {series: 'up{job="kestrel", region="lagos", instance="b"}', values: 1 0x30}
       - {series: 'up{job="kestrel", region="lagos", instance="c"}', values: 1 0x30}
       - {series: 'up{job="kestrel", region="lagos", instance="d"}', values: 1 0x30}
-      - {series: 'kestrel_ready{region="lagos", instance="a"}', values: 1 stale}
+      - {series: 'kestrel_serving{region="lagos", instance="a"}', values: 1 stale}
       - {series: 'kestrel_quorum_margin{region="lagos", instance="a"}', values: 1 stale}
     promql_expr_test:
       - {expr: 'count(ALERTS{severity="critical"}) > bool 0', eval_time: 20m, exp_samples: [{labels: '{}', value: 1}]}
   - name: one lying replica that exports several series does not hide the alert
     interval: 1m
     input_series:
-      - {series: 'kestrel_ready{region="lagos", instance="a", copy="1"}', values: 1x9}
-      - {series: 'kestrel_ready{region="lagos", instance="a", copy="2"}', values: 1x9}
-      - {series: 'kestrel_ready{region="lagos", instance="a", copy="3"}', values: 1x9}
-      - {series: 'kestrel_ready{region="lagos", instance="b"}', values: 0x9}
-      - {series: 'kestrel_ready{region="lagos", instance="c"}', values: 0x9}
-      - {series: 'kestrel_ready{region="lagos", instance="d"}', values: 0x9}
+      - {series: 'kestrel_serving{region="lagos", instance="a", copy="1"}', values: 1x9}
+      - {series: 'kestrel_serving{region="lagos", instance="a", copy="2"}', values: 1x9}
+      - {series: 'kestrel_serving{region="lagos", instance="a", copy="3"}', values: 1x9}
+      - {series: 'kestrel_serving{region="lagos", instance="b"}', values: 0x9}
+      - {series: 'kestrel_serving{region="lagos", instance="c"}', values: 0x9}
+      - {series: 'kestrel_serving{region="lagos", instance="d"}', values: 0x9}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertname="KestrelRegionRefusesWrites"})', eval_time: 5m, exp_samples: [{labels: '{}', value: 1}]}
   - name: a joiner that has fetched 500 GB and has 1.5 TB free raises no disk alert
@@ -115,7 +135,7 @@ tests:
   - name: a backfill of eight hours raises no alert
     interval: 1m
     input_series:
-      - {series: 'kestrel_ready{region="lagos", instance="a"}', values: 0x480}
+      - {series: 'kestrel_serving{region="lagos", instance="a"}', values: 0x480}
       - {series: 'kestrel_voting{region="lagos", instance="a"}', values: 0x480}
       - {series: 'kestrel_history_complete{region="lagos", instance="a"}', values: 0x480}
       - {series: 'kestrel_missing_entries{region="lagos", instance="a"}', values: 500000-1000x480}

@@ -19,19 +19,36 @@ groups:
       - alert: KestrelRegionRefusesWrites
         # A replica that is joining or has left, or whose region is pending or retired, does not count.
         expr: >-
-          quantile by (region) (0.5, min by (region, instance) (kestrel_ready)
+          quantile by (region) (0.5, min by (region, instance) (kestrel_serving)
           unless on (instance) kestrel_is_voter == 0
           unless on (instance) (kestrel_history_complete == 0 unless kestrel_voting == 1)) < 0.5
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.region }} refuses writes. Run kestrel status."
+      - record: kestrel:quorum_margin
+        expr: quantile by (region) (0.5, min by (region, instance) (kestrel_quorum_margin))
+      - record: kestrel:incomplete_voters
+        expr: quantile by (region) (0.5, max by (region, instance) (kestrel_incomplete_voters))
       - alert: KestrelNoQuorumMargin
-        expr: quantile by (region) (0.5, min by (region, instance) (kestrel_quorum_margin)) <= 0
+        expr: kestrel:quorum_margin <= 0 unless kestrel:incomplete_voters > 0
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.region }} cannot lose another voter."
+      - alert: KestrelNoQuorumMargin
+        # The backfill of a routine replacement uses up the margin of a small region.
+        expr: kestrel:quorum_margin <= 0 and kestrel:incomplete_voters > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.region }} cannot lose another voter until its history is complete. Keep every disk."
+      - alert: KestrelHistoryAtRisk
+        expr: kestrel:quorum_margin < 0 and kestrel:incomplete_voters > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Fewer than a quorum of {{ $labels.region }} hold its history. Keep every disk, and run kestrel status."
       - record: kestrel:voter_problem
         expr: >-
           count by (region, voter, cause) (max by (region, instance, voter, cause) (kestrel_voter_problem))
@@ -78,11 +95,11 @@ groups:
         annotations:
           summary: "{{ $labels.region }} keeps changing its leader. Check disks, CPU and links."
       - alert: KestrelReplicaNotReady
-        expr: kestrel_ready == 0 unless kestrel_history_complete == 0
+        expr: kestrel_serving == 0 unless kestrel_history_complete == 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} refuses writes. Its /readyz gives the reason."
+          summary: "{{ $labels.instance }} refuses writes. Its /servingz gives the reason."
       - alert: KestrelBackfillStalled
         expr: >-
           (kestrel_missing_entries > 0 or (kestrel_history_complete == 0 and delta(kestrel_unindexed_entries[5m]) >= 0))

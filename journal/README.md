@@ -175,6 +175,10 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Leads on payments and files that needed no change, or remain](leads-payments.md)
 - [Leads on recovery, backups and monitoring](leads-recovery.md)
 
+## Bugs found after release 0.5.0
+
+- [A rollout that waited for `/readyz` lost the history](bugs/readiness-ignores-history.md)
+
 ## Bugs found after release 0.4.0
 
 - [A match with a UETR that the payment lacks was not found after an agent moved](bugs/match-with-further-uetr-not-found.md)
@@ -363,9 +367,9 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A resent return paid another bank if its first payer keys on UETRs alone](bugs/uetr-only-return-resend-pays-other-bank.md)
 - [A flush under a higher retention floor confirmed the whole history](bugs/flush-predates-lower-floor.md)
 - [`recover` voided archived entries after an old backup without a word](bugs/recover-voids-archive-beyond-backup.md)
-- [A learner that misses its cancellation is never released](bugs/absent-learner-never-released.md)
-- [After a void move, `recover adopt` names a region in which the bank cannot pay](bugs/void-move-names-wrong-region.md)
-- [Three seeds of the campaigns fail](bugs/three-failing-seeds.md)
+- [A learner that missed its cancellation was never released](bugs/absent-learner-never-released.md)
+- [After a void move, `recover adopt` named a region in which the bank could not pay](bugs/void-move-names-wrong-region.md)
+- [Three seeds of the campaigns failed](bugs/three-failing-seeds.md)
 
 ## Bugs found after release 0.3.0
 

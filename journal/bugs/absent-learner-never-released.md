@@ -1,4 +1,4 @@
-# A learner that misses its cancellation is never released
+# A learner that missed its cancellation was never released
 
 **Found by** a run in the simulator, and an independent, model-run test on real processes.
 
@@ -6,8 +6,16 @@
 
 **Cause.** Peers serve an unlisted replica only configuration proofs, and a cancellation changes no configuration.
 
-**Fix.** None was built. The voters' word that they do not list it is not enough: it knows neither whether it was a voter meanwhile, and so has keys to erase, nor what its region has dropped since. A safe release needs a new request that proves both. Adding it again, and cancelling it while it runs, releases it, in the simulator and on real processes.
+**Fix.** A learner that has executed nothing for 5 s sends `ConfirmUnlisted` to the newest voters that it can prove, and is released by f + 1 confirmations. Their word that they do not list it would not be enough:
 
-**Cost.** Two more commands for that disk's release.
+| the learner does not know | so |
+| --- | --- |
+| whether the voter has executed its admission | The voter must have executed their chain further than the learner. |
+| whether it was a voter meanwhile | It erases all its epoch keys before it reports the release. |
+| what its region has dropped since | The voters read back their archive as well as their disks, as for a silent removed voter. |
 
-**Test.** `DiskReadBackTest.learnerThatWasDownDuringItsCancellationIsReleased` is the expected failure, and `learnerThatWasDownDuringItsCancellationIsReleasedAfterASecondOne` shows the way around it.
+Serving it the cancellation would give the ledger to an unlisted replica. Keeping it listed until it reports would need a new rule, and one more command for each dead learner.
+
+**Cost.** Any peer can cause one read-back of the archive per voter's start and per departure.
+
+**Test.** `DiskReadBackTest`, for a release, a second admission, a listed learner, and damage to the disks and the archive.

@@ -6,11 +6,20 @@
 
 **Cause.** The evidence of later entries came only from the sources' own files.
 
-**Fix.** Each archive that a source names is asked whether it lists the segment of the first void position. If so, `prepare` stops, and names `recover extract`. So it does if the store does not answer, unless the ledger ends at a disk with an intact log.
+**First fix.** Each archive that a source's snapshot names was asked for the segment of the first void position. One that did not answer was excused if the ledger ended at a disk with an intact log.
+A further such test passed a backup and an equally old disk while the archive was unreachable, and `prepare` voided its entries again. Offline, a stale disk equals a current one.
 
-**What remains.** A further such test passed a backup and an equally old disk with an intact log, while the archive was unreachable. `prepare` voided the archived entries without `--accept-loss`, and did not name the archive.
-Offline, a stale disk equals a current one. Stopping for every silent store would need that option whenever a lost region's store is lost too, and the option also waives all true evidence. That was not tried, and the case has no test.
+**Fix.** Every archive that does not answer stops `prepare`. `--accept-loss` would be needed whenever a lost region's store is lost too, and waives all true evidence, so `--lost-archive LOCATION` consents for one archive.
+Reading the code showed three more ways to miss an archive:
 
-**Cost.** Up to 10 s if a store hangs. A backup whose archive is lost, or an object that a liar has added, makes `prepare` ask for `--accept-loss`.
+| case | now |
+| --- | --- |
+| An absent volume leaves an empty directory, which listed nothing. | A store without its `owner` object has not answered. |
+| The first void segment is missing, and later ones exist. | All segments are listed. |
+| The archive was set after the newest snapshot. | The state after the last entry names archives too. |
 
-**Test.** `ArchiveCommandTest.archivesToADirectory`, with a later object and with an unreachable store.
+**What remains.** No source can name an archive that was set after its last entry.
+
+**Cost.** Up to 10 s if a store hangs, and one option per lost archive. An object that a liar has added makes `prepare` ask for `--accept-loss`.
+
+**Test.** `ArchiveCommandTest.archivesToADirectory`. The last row has no test.

@@ -52,8 +52,8 @@ final class ArchivedEntries implements SurvivingEntries.Copy {
   }
 
   /**
-   * Returns whether each store lists an object for {@code position}, which no snapshot need record.
-   * The value is empty if the store has answered no source's credentials.
+   * Returns whether each store lists an object from {@code position} on, which no snapshot need
+   * record. The value is empty if the store has answered no source's credentials.
    */
   Map<ArchiveLocation, Optional<Boolean>> queryPosition(long position) {
     Map<ArchiveLocation, CompletableFuture<Optional<Boolean>>> listings = new LinkedHashMap<>();
@@ -66,7 +66,7 @@ final class ArchivedEntries implements SurvivingEntries.Copy {
                       Optional.of(
                           new ArchiveScanner(
                                   reference.stores().openStore(location), SegmentLayout.DEFAULT)
-                              .listsPosition(position)),
+                              .listsPositionOrLater(position)),
                   task -> Thread.ofPlatform().daemon().start(task))
               .orTimeout(LISTING_TIMEOUT_SECONDS, TimeUnit.SECONDS)
               .exceptionally(_ -> Optional.empty()),

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.kestrel.core.execution.snapshot.Snapshot;
 import io.kestrel.core.store.PositionRange;
+import io.kestrel.ledger.LedgerSnapshot;
 import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.CutId;
@@ -157,9 +158,19 @@ public record JoinedLedger(
   /**
    * Returns whether each archive ends after the head, and after every extracted source. The value
    * is empty if its store does not answer.
+   *
+   * @param lastState the state at the head, which may name an archive that no snapshot does
    */
-  public Map<ArchiveLocation, Optional<Boolean>> queryLaterArchivedEntries() {
-    return openArchives(sources)
+  public Map<ArchiveLocation, Optional<Boolean>> queryLaterArchivedEntries(
+      @Nullable LedgerSnapshot lastState) {
+    List<ArchivedEntries.Reference> references = new ArrayList<>();
+    for (RecoverySource source : sources) {
+      references.addAll(source.listArchives());
+      if (lastState != null) {
+        references.addAll(ArchivedEntries.listReferences(lastState, source.getDirectory()));
+      }
+    }
+    return new ArchivedEntries(references)
         .queryPosition(
             sources.stream()
                 .mapToLong(RecoverySource::readArchiveEnd)

@@ -1,6 +1,7 @@
 package io.kestrel.cli.dashboard;
 
 import io.kestrel.cli.operator.RegionStatus;
+import io.kestrel.core.health.FailureMargin;
 import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.MemberStatus;
 import io.kestrel.protocol.api.RequestedChange;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param quorumMargin how many more voters may fail; null, like the next two, if nobody was polled
  * @param ledgerSize the size that f + 1 voters have reached, which includes a correct one
  * @param lagMillis how long the region's oldest unordered batch has waited, by the same rule
- * @param notes the requested changes, or the reason for the state
+ * @param notes a risk to the history and the requested changes, or the reason for the state
  */
 record RegionView(
     String name,
@@ -53,16 +54,20 @@ record RegionView(
       }
     }
     boolean isAnswering = status.hasAnswers();
+    FailureMargin margin = status.computeFailureMargin();
     return new RegionView(
         cluster.getName(),
         !isAnswering ? "unknown" : status.acceptsWrites() ? "available" : "unavailable",
         findLowerBound(voters, "/ordering/epoch", faultTolerance),
         status.coordinates(),
-        isAnswering ? Integer.valueOf(status.computeQuorumMargin()) : null,
+        isAnswering ? Integer.valueOf(margin.value()) : null,
         findLowerBound(voters, "/ledger_size", faultTolerance),
         findLowerBound(voters, "/unordered_millis", faultTolerance),
         replicas,
-        cluster.getRequestedChangesList().stream().map(RegionView::describeChange).toList());
+        Stream.concat(
+                Stream.ofNullable(margin.findHistoryRisk()),
+                cluster.getRequestedChangesList().stream().map(RegionView::describeChange))
+            .toList());
   }
 
   /** Describes a region that does not accept the dashboard's key, and may well be healthy. */

@@ -3,6 +3,7 @@ package io.kestrel.cli.operator;
 import io.kestrel.client.ReplicaReport;
 import io.kestrel.client.internal.session.Failures;
 import io.kestrel.command.Table;
+import io.kestrel.core.health.FailureMargin;
 import io.kestrel.protocol.api.OperatorStatus;
 import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.crypto.Hash;
@@ -102,6 +103,7 @@ public record RegionStatus(
       return problem.isEmpty()
           && details != null
           && diagnosis.voting()
+          && !diagnosis.lacksHistory()
           && details.at("/sync/history_complete").asBoolean(false)
           && !isBuildingBalanceIndex(details)
           && describeDispute().isEmpty()
@@ -290,11 +292,28 @@ public record RegionStatus(
     return new RegionStatus(region, false, false, reason, List.of());
   }
 
-  /** Returns how many more voters may fail; negative without a quorum. */
-  public int computeQuorumMargin() {
-    return (int) countVotingVoters(voters)
-        - voters.size()
-        + Configuration.computeFaultTolerance(voters.size());
+  public FailureMargin computeFailureMargin() {
+    return FailureMargin.compute(
+        voters.stream()
+            .map(
+                voter ->
+                    new FailureMargin.Voter(
+                        voter.name, voter.diagnosis.voting(), voter.diagnosis.lacksHistory()))
+            .toList());
+  }
+
+  /** Returns whether it accepts writes, and its history would survive the loss of another voter. */
+  boolean isReady() {
+    return acceptsWrites && computeFailureMargin().findHistoryRisk() == null;
+  }
+
+  private String describeMargin() {
+    FailureMargin margin = computeFailureMargin();
+    String risk = margin.findHistoryRisk();
+    if (risk != null) {
+      return "; " + risk;
+    }
+    return acceptsWrites && margin.value() <= 0 ? "; no further voter may fail" : "";
   }
 
   /** Returns the voter that f + 1 voters name as their leader. */
@@ -465,7 +484,8 @@ public record RegionStatus(
             "EVIDENCE AGAINST",
             "PROBLEM");
     for (RegionStatus status : statuses) {
-      regions.addRow(status.region, status.describeWrites(), status.summary);
+      regions.addRow(
+          status.region, status.describeWrites(), status.summary + status.describeMargin());
       for (VoterRow voter : status.voters) {
         voters.addRow(
             status.region,

@@ -30,12 +30,16 @@ import picocli.CommandLine.Option;
     name = "status",
     description = {
       "Show what each voter reports about itself, in every region or in --region.",
-      "It works without a quorum. The exit code is 1 if a region does not accept writes."
+      "It works without a quorum. The exit code is 1 if a region does not accept writes, or"
+          + " has no quorum margin while a voter lacks history."
     },
     footer = "%nExample:%n  kestrel status --profile operator.toml")
 public final class StatusCommand implements Callable<Integer> {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
+
+  /** A voter that has just started or been promoted needs this long to confirm its history. */
+  private static final Duration HISTORY_CHECK_TIMEOUT = Duration.ofSeconds(3);
 
   /**
    * How long another region has to list the regions, once the profile's own has too few voters for
@@ -105,6 +109,7 @@ public final class StatusCommand implements Callable<Integer> {
         var _ = session.getClusterId();
       }
       long minLedgerSize = -1;
+      long historyDeadlineNanos = System.nanoTime() + HISTORY_CHECK_TIMEOUT.toNanos();
       long nextProgressNanos = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
       while (true) {
         Poll poll =
@@ -122,9 +127,12 @@ public final class StatusCommand implements Callable<Integer> {
         poll = poll.requireLedgerSize(minLedgerSize);
         List<RegionStatus> statuses = poll.statuses();
         boolean succeeded =
-            poll.satisfies(
-                waitTimeout == null ? RegionStatus::acceptsWrites : RegionStatus::isHealthy);
-        if (succeeded || System.nanoTime() - deadlineNanos >= 0) {
+            poll.satisfies(waitTimeout == null ? RegionStatus::isReady : RegionStatus::isHealthy);
+        boolean awaitsHistoryCheck =
+            waitTimeout == null && poll.satisfies(RegionStatus::acceptsWrites);
+        if (succeeded
+            || System.nanoTime() - (awaitsHistoryCheck ? historyDeadlineNanos : deadlineNanos)
+                >= 0) {
           options.output.print(statuses, RegionStatus.formatAll(statuses));
           return succeeded ? ExitCode.OK : ExitCode.SOFTWARE;
         }

@@ -14,9 +14,11 @@ import tools.jackson.databind.node.MissingNode;
  * did not answer.
  *
  * @param cause {@code none} if nothing is known to be wrong
+ * @param lacksHistory its own report, or the last one that f + 1 voters have received
  * @param description the cause with its measurement; empty for {@code none}
  */
-public record VoterDiagnosis(String cause, boolean voting, String description) {
+public record VoterDiagnosis(
+    String cause, boolean voting, boolean lacksHistory, String description) {
   static VoterDiagnosis create(
       String name, @Nullable JsonNode ownDetails, List<JsonNode> allDetails, int faultTolerance) {
     List<JsonNode> claims =
@@ -30,6 +32,11 @@ public record VoterDiagnosis(String cause, boolean voting, String description) {
                         .limit(1))
             .map(voter -> voter.path("diagnosis"))
             .toList();
+    boolean lacksHistory =
+        ownDetails == null
+            ? claims.stream().filter(VoterDiagnosis::isLackingHistory).count() > faultTolerance
+            : isLackingHistory(ownDetails.at("/health/diagnosis"))
+                || !ownDetails.at("/sync/history_complete").asBoolean(false);
     List<Cause> causes = claims.stream().map(VoterDiagnosis::parseCause).toList();
     for (JsonNode claim : claims) {
       Cause cause = parseCause(claim);
@@ -38,16 +45,22 @@ public record VoterDiagnosis(String cause, boolean voting, String description) {
         return new VoterDiagnosis(
             cause.getLabel(),
             claims.stream().filter(VoterDiagnosis::isVoting).count() > faultTolerance,
+            lacksHistory,
             describeCause(claim));
       }
     }
     JsonNode own =
         ownDetails == null ? MissingNode.getInstance() : ownDetails.at("/health/diagnosis");
-    return new VoterDiagnosis(parseCause(own).getLabel(), isVoting(own), describeCause(own));
+    return new VoterDiagnosis(
+        parseCause(own).getLabel(), isVoting(own), lacksHistory, describeCause(own));
   }
 
   private static boolean isVoting(JsonNode diagnosis) {
     return diagnosis.path("voting").asBoolean(false);
+  }
+
+  private static boolean isLackingHistory(JsonNode diagnosis) {
+    return diagnosis.path("lacks_history").asBoolean(false);
   }
 
   private static Cause parseCause(JsonNode diagnosis) {

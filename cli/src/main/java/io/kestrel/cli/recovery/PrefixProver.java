@@ -18,6 +18,7 @@ import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.ClusterStatus;
 import io.kestrel.ledger.EntryReplayer;
 import io.kestrel.ledger.Ledger;
+import io.kestrel.ledger.LedgerSnapshot;
 import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.codec.DecodeException;
@@ -109,6 +110,7 @@ final class PrefixProver {
   private final Map<Path, ReceiptFile> unverifiedReceipts = new LinkedHashMap<>();
 
   private final List<Path> directories;
+  private final ArchiveEvidence archiveEvidence;
   private final CheckpointVerifier verifier;
   private final MerkleFrontier frontier = new MerkleFrontier();
 
@@ -123,7 +125,8 @@ final class PrefixProver {
   private long certifiedSize;
   private long agreedSize;
 
-  PrefixProver(Genesis genesis, List<Path> directories) {
+  PrefixProver(Genesis genesis, List<Path> directories, ArchiveEvidence archiveEvidence) {
+    this.archiveEvidence = archiveEvidence;
     this.genesis = genesis;
     this.directories = directories;
     verifier = new CheckpointVerifier(genesis, directories, snapshotsBySize.values());
@@ -262,7 +265,7 @@ final class PrefixProver {
   }
 
   /** Describes everything that shows, or may hide, entries from position {@code size} on. */
-  private List<String> listLossEvidence(long size) {
+  private List<String> listLossEvidence(long size, @Nullable LedgerSnapshot lastState) {
     List<String> evidence = new ArrayList<>();
     if (gap != null) {
       evidence.add("all entries after a gap are void: " + gap.getMessage());
@@ -285,19 +288,8 @@ final class PrefixProver {
         evidence.add(Inspection.describeDamagedLog(source.getName()));
       }
     }
-    JoinedLedger ledger = requireNonNull(longest);
-    ledger
-        .queryLaterArchivedEntries()
-        .forEach(
-            (location, answer) -> {
-              if (answer.orElse(!ledger.endsAtIntactLog())) {
-                evidence.add(
-                    "the archive at %s %s later entries; pass the output of 'kestrel recover extract' as a source"
-                        .formatted(
-                            location,
-                            answer.isPresent() ? "lists" : "does not answer, and may hold"));
-              }
-            });
+    evidence.addAll(
+        archiveEvidence.listEvidence(requireNonNull(longest).queryLaterArchivedEntries(lastState)));
     for (UncommittedEntries suffix : requireNonNull(longest).uncommitted()) {
       if (VoidEntries.hasClientEntry(suffix, size)) {
         evidence.add(
@@ -341,7 +333,7 @@ final class PrefixProver {
                               + " backups"
                           : "the sources end at size=%d, before this network's first entry; add the directory ledger/ that 'kestrel recover prepare' wrote for it"
                               .formatted(size)),
-                  listLossEvidence(size).stream())
+                  listLossEvidence(size, null).stream())
               .collect(Collectors.joining("\n  ")));
     }
     SurvivingEntries entries = source.entries();
@@ -398,7 +390,7 @@ final class PrefixProver {
             .mapToLong(cluster -> computeVouchedSize(cluster, rows, size))
             .reduce(certifiedSize, Math::max);
     Snapshot proved = snapshotsBySize.get(provedSize);
-    List<String> lossEvidence = listLossEvidence(size);
+    List<String> lossEvidence = listLossEvidence(size, last.ledgerState());
     // An unproved entry with a repeated key may be a forger's replay of a bank's request.
     Finding unproved =
         keyFindings.stream()

@@ -44,6 +44,7 @@ final class SourceOptions {
               + " Omit it if the lost regions went on without that disk's region.")
   private boolean keepsUncommitted;
 
+  @Mixin private ArchiveEvidence archiveEvidence;
   @Mixin private AuditOptions audit;
 
   List<Path> getDirectories() {
@@ -84,7 +85,7 @@ final class SourceOptions {
 
   private Inspection provePrefix(Genesis genesis, boolean endsAtGap, OutputOptions output)
       throws IOException {
-    PrefixProver prover = new PrefixProver(genesis, directories);
+    PrefixProver prover = new PrefixProver(genesis, directories, archiveEvidence);
     for (Path file : receiptFiles) {
       prover.addReceipt(file);
     }

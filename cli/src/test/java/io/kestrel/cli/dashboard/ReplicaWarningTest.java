@@ -58,7 +58,7 @@ class ReplicaWarningTest {
             0L,
             "",
             problem,
-            new VoterDiagnosis("none", true, ""),
+            new VoterDiagnosis("none", true, false, ""),
             equivocators,
             Json.parseLeniently("{" + fields.replace('\'', '"') + "}")),
         /* acceptsWrites= */ true);

@@ -117,7 +117,7 @@ class ArchiveCommandTest {
       assertRecoverableWithoutReplay(network);
       assertLaterObjectIsEvidenceOfLoss(network, location);
       assertDamagedCopyIsSkipped(network);
-      assertUnreachableStoreMayHideEntries(network, backup);
+      assertUnreachableStoreMayHideEntries(network, backup, location);
     }
   }
 
@@ -167,22 +167,39 @@ class ArchiveCommandTest {
 
     ObjectStores.createForDataDirectory(disk)
         .openStore(new ArchiveLocation(location))
-        .createObject("segment-16.later", ByteRangeSource.wrap(new byte[100]));
+        .createObject("segment-18.later", ByteRangeSource.wrap(new byte[100]));
 
     assertThat(EmbeddedNetwork.runCommand(command)).contains(warning);
+    assertThat(inspectSources(network, "--lost-archive", location, disk)).contains(warning);
   }
 
-  /** The directory is moved away, and no credentials of a bucket are beside the backup. */
-  private void assertUnreachableStoreMayHideEntries(BankNetwork network, Path backup)
-      throws IOException {
-    if (Files.exists(directory.resolve("archive"))) {
-      Files.move(directory.resolve("archive"), directory.resolve("moved-archive"));
+  /** The directory is moved away, and the credentials of a bucket are deleted. */
+  private void assertUnreachableStoreMayHideEntries(
+      BankNetwork network, Path backup, String location) throws IOException {
+    Path disk = network.getReplicas().get(1).getDataDirectory();
+    Files.delete(disk.resolveSibling(ObjectStores.CREDENTIALS_FILE_NAME));
+    Path archive = directory.resolve("archive");
+    String warning = "the archive at " + location + " does not answer";
+    if (Files.exists(archive)) {
+      Files.move(archive, directory.resolve("moved-archive"));
+      assertThat(inspectSources(network, backup, disk)).contains(warning);
+      // An absent volume leaves an empty mount point.
+      Files.createDirectory(archive);
     }
 
-    assertThat(
-            EmbeddedNetwork.runCommand(
-                "recover", "inspect", "--genesis", network.getGenesisFile(), backup))
-        .contains("does not answer, and may hold later entries");
+    assertThat(inspectSources(network, backup)).contains(warning);
+    assertThat(inspectSources(network, backup, disk)).contains(warning);
+    assertThat(inspectSources(network, "--lost-archive=/other", backup, disk)).contains(warning);
+    assertThat(inspectSources(network, "--lost-archive", location, backup, disk))
+        .doesNotContain(warning);
+  }
+
+  private static String inspectSources(BankNetwork network, Object... arguments) {
+    return EmbeddedNetwork.runCommand(
+        Stream.concat(
+                Stream.of("recover", "inspect", "--genesis", network.getGenesisFile()),
+                Stream.of(arguments))
+            .toArray());
   }
 
   /** Returns a first segment that is consistent, but has another root. */

@@ -4,6 +4,12 @@ import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.CommandResult;
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.Network;
+import io.kestrel.core.runtime.NetworkListener;
+import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.server.ServerHooks;
 import io.kestrel.storage.disk.Directory;
 import io.kestrel.testkit.emulation.SyncDelay;
@@ -50,6 +56,53 @@ class HealthReportingTest extends OperatorTestBase {
   }
 
   @Test
+  void voterThatCannotFetchItsHistoryFailsReadinessAndStatusButNotServing() throws Exception {
+    runCommand(network.addProfile("status", "--wait=1m"));
+    network.stopReplica("lagos-2");
+    Path dataDirectory = network.readConfiguration("lagos-2").dataDirectory();
+    Files.move(dataDirectory, dataDirectory.resolveSibling("lost-data"));
+    network.startReplica(
+        "lagos-2",
+        new ServerHooks() {
+          @Override
+          public Environment decorateEnvironment(Environment environment, ReplicaStorage storage) {
+            return environment.withNetwork(
+                new Network() {
+                  @Override
+                  public void start(NetworkListener listener) {
+                    environment.network().start(listener);
+                  }
+
+                  @Override
+                  public void connectToSeed(String address) {}
+
+                  @Override
+                  public void send(PublicKey peer, Topic topic, byte[] message) {
+                    if (topic == Topic.HEALTH) {
+                      environment.network().send(peer, topic, message);
+                    }
+                  }
+                });
+          }
+        });
+
+    waitUntil(() -> fetchPage("/readyz").body().startsWith("HISTORY_AT_RISK"));
+    assertThat(fetchPage("/readyz").statusCode()).isEqualTo(503);
+    assertThat(fetchPage("/servingz").statusCode()).isEqualTo(200);
+    assertThat(fetchPage("/metrics").body())
+        .contains(
+            "\nkestrel_ready 0.0\n",
+            "\nkestrel_serving 1.0\n",
+            "\nkestrel_quorum_margin 0.0\n",
+            "\nkestrel_incomplete_voters 1.0\n");
+    assertFailure(1, "keep every disk", network.addProfile("status"));
+
+    restartReplica("lagos-2", ServerHooks.NONE);
+    runCommand(network.addProfile("status", "--wait=1m"));
+    waitUntil(() -> fetchPage("/readyz").statusCode() == 200);
+  }
+
+  @Test
   void statusNamesUnknownRegionAndUnregisteredKey() throws IOException {
     assertFailure(2, "region=lagoz is unknown", network.addProfile("status", "--region=lagoz"));
     network.createKey("unregistered");
@@ -69,7 +122,8 @@ class HealthReportingTest extends OperatorTestBase {
     network.stopReplica("lagos-1");
     network.stopReplica("lagos-2");
 
-    waitUntil(() -> fetchPage("/readyz").statusCode() == 503);
+    waitUntil(() -> fetchPage("/servingz").statusCode() == 503);
+    assertThat(fetchPage("/readyz").statusCode()).isEqualTo(503);
     assertThat(fetchPage("/livez").statusCode()).isEqualTo(200);
     assertThat(fetchPage("/metrics").body()).contains("\nkestrel_ready 0.0\n");
     assertFailure(1, "2 of 4 voters answer", network.addProfile("status", "--region=lagos"));

@@ -64,6 +64,29 @@ class RegionStatusTest {
         .isEqualTo(isExpected);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "4, 0, 1, true",
+    "4, 1, 0, false",
+    "4, 4, -3, false",
+    "7, 1, 1, true",
+    "7, 2, 0, false"
+  })
+  void voterThatLacksHistoryLowersTheMargin(
+      int voterCount, int incompleteCount, int expectedMargin, boolean isReady) {
+    RegionStatus status =
+        RegionStatus.summarize(
+            "lagos",
+            IntStream.rangeClosed(1, voterCount)
+                .mapToObj(
+                    number -> createReport(number, formatStatus(number <= incompleteCount, 0)))
+                .toList());
+
+    assertThat(status.computeFailureMargin().value()).isEqualTo(expectedMargin);
+    assertThat(status.isReady()).isEqualTo(isReady);
+    assertThat(status.isHealthy()).isEqualTo(incompleteCount == 0);
+  }
+
   private static RegionStatus summarizeDuringReadBack(String lastDetailsJson) {
     return RegionStatus.summarize(
         "lagos",
@@ -75,11 +98,15 @@ class RegionStatusTest {
   }
 
   private static String formatReadBackStatus(int unverifiedEntryCount) {
+    return formatStatus(/* lacksHistory= */ false, unverifiedEntryCount);
+  }
+
+  private static String formatStatus(boolean lacksHistory, int unverifiedEntryCount) {
     return """
-    {"health": {"diagnosis": {"voting": true}},
+    {"health": {"diagnosis": {"voting": true, "lacks_history": %b}},
      "sync": {"history_complete": true, "unverified_entry_count": %d}}\
     """
-        .formatted(unverifiedEntryCount);
+        .formatted(lacksHistory, unverifiedEntryCount);
   }
 
   private static ReplicaReport createReport(int number, int unindexedEntryCount) {

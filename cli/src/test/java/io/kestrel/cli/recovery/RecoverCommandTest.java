@@ -582,8 +582,19 @@ class RecoverCommandTest {
     network.startReplica("lagos-2");
   }
 
+  static List<String> listReplicaNames(List<String> regions) {
+    return regions.stream()
+        .flatMap(region -> Stream.of(1, 2, 3, 4).map(number -> region + "-" + number))
+        .toList();
+  }
+
   static EmbeddedNetwork createSuccessor(EmbeddedNetwork previous, Path directory)
       throws IOException {
+    return createSuccessor(previous, directory, List.of("lagos"));
+  }
+
+  static EmbeddedNetwork createSuccessor(
+      EmbeddedNetwork previous, Path directory, List<String> regions) throws IOException {
     EmbeddedNetwork next = new EmbeddedNetwork(Files.createDirectories(directory));
     try (DirectoryStream<Path> files =
         Files.newDirectoryStream(
@@ -599,7 +610,12 @@ class RecoverCommandTest {
         .getOperators()
         .keys()
         .forEach(key -> arguments.add("--operator=" + key));
-    NAMES.forEach(name -> arguments.add(next.createReplica("lagos", name, "--first-voter")));
+    listReplicaNames(regions)
+        .forEach(
+            name ->
+                arguments.add(
+                    next.createReplica(
+                        name.substring(0, name.indexOf('-')), name, "--first-voter")));
     EmbeddedNetwork.runCommand(arguments.toArray());
     return next;
   }
@@ -629,6 +645,12 @@ class RecoverCommandTest {
 
   static void startRecoveredNetwork(
       EmbeddedNetwork previous, EmbeddedNetwork next, Object... sources) throws IOException {
+    startRecoveredRegions(previous, next, List.of("lagos"), sources);
+  }
+
+  static void startRecoveredRegions(
+      EmbeddedNetwork previous, EmbeddedNetwork next, List<String> regions, Object... sources)
+      throws IOException {
     assertThat(prepareRecovery(previous, next, sources)).returns(0, CommandResult::exitCode);
     Path proposal = next.getFile("recovery/proposal.toml");
     assertFailure(
@@ -653,11 +675,11 @@ class RecoverCommandTest {
     Files.copy(next.getFile("recovery/genesis.toml"), next.getGenesisFile());
     assertThatThrownBy(() -> next.startReplica("lagos-1"))
         .hasMessageContaining("kestrel recover install");
-    for (String name : NAMES) {
+    for (String name : listReplicaNames(regions)) {
       EmbeddedNetwork.runCommand(
           "recover", "install", next.getFile("recovery"), "--config", next.getFile(name));
+      next.startReplica(name);
     }
-    startReplicas(next);
   }
 
   private void stopAndSave(String label) throws Exception {

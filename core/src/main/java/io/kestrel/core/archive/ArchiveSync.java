@@ -169,6 +169,11 @@ public final class ArchiveSync {
             && findings.listDamagedRanges().isEmpty());
   }
 
+  /** Returns whether this disk has data below the floor, while the archive is not intact. */
+  public boolean mayHoldLastCopy() {
+    return !isArchiveIntact() && pruner.findExpiredPosition() != Entry.NO_POSITION;
+  }
+
   /**
    * Returns whether the read-backs have ended that a confirmation of {@code ledgerSize} to {@code
    * requester} stands for.
@@ -190,6 +195,11 @@ public final class ArchiveSync {
   /** Returns whether {@code requester} may have left since this disk was last read back. */
   public boolean awaitsDiskReadBack(PublicKey requester) {
     return departures.awaitsDiskForRequester(requester, local.isCurrent());
+  }
+
+  /** See {@link DepartureCheck#releasesUnlisted}. */
+  public boolean releasesUnlisted(PublicKey requester) {
+    return departures.releasesUnlisted(requester);
   }
 
   public long countUnverifiedDiskEntries() {

@@ -19,6 +19,9 @@ final class Departure {
   /** Whether a region that stores everything has confirmed the dropped prefix since. */
   boolean isPrefixStoredElsewhere;
 
+  /** Whether a member of the shared departure cannot read the archive back itself. */
+  boolean needsArchiveReadBack;
+
   /** When the read-back of the archive becomes due. */
   long archiveDueNanos = Long.MAX_VALUE;
 

@@ -74,7 +74,11 @@ final class DepartureCheck {
             : tracker.findSharedDeparture();
     diskReadBack.onTick(
         Stream.concat(departures.stream(), Stream.ofNullable(shared)).toList(), isComplete);
-    archiveReadBack.onTick(departures, isReady);
+    archiveReadBack.onTick(
+        shared != null && shared.needsArchiveReadBack
+            ? Stream.concat(departures.stream(), Stream.of(shared)).toList()
+            : departures,
+        isReady);
     tracker.storeEvidence(this::isReleased);
   }
 
@@ -124,6 +128,19 @@ final class DepartureCheck {
     }
     return ledger.findMember(context.signer().clusterId(), requester) == null
         && !(isCurrent && tracker.getOrCreateSharedDeparture().isDiskVerified);
+  }
+
+  /**
+   * Returns whether the evidence covers a {@code requester} that has missed its departure. It does
+   * not know what the region has dropped since, so this starts a read-back of the archive.
+   */
+  boolean releasesUnlisted(PublicKey requester) {
+    Departure departure = tracker.findDeparture(requester);
+    if (departure == null) {
+      departure = tracker.getOrCreateSharedDeparture();
+      departure.needsArchiveReadBack = true;
+    }
+    return isReleased(departure);
   }
 
   /** Returns the names of the removed members whose release lacks evidence. */

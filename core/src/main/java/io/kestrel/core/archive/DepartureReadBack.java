@@ -6,6 +6,7 @@ import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.core.sync.request.RequestOutcome;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Voter;
@@ -56,7 +57,10 @@ final class DepartureReadBack {
     if (context.signer().ledger().getRulesVersion() >= Rules.V5
         && context.getNowNanos() >= nextPollNanos) {
       nextPollNanos = context.getNowNanos() + POLL_INTERVAL_NANOS;
-      due.forEach(departure -> pollVoters(departure, configuration));
+      // Each voter has its own shared departure, which has no sequence number.
+      due.stream()
+          .filter(departure -> departure.sequence != Entry.NO_POSITION)
+          .forEach(departure -> pollVoters(departure, configuration));
     }
     if (isReady) {
       readBack.verifyRange(

@@ -78,11 +78,8 @@ final class DepartureTracker {
   Departure getOrCreateSharedDeparture() {
     update();
     if (sharedDeparture == null) {
-      // Such a member reads back what it has below the floor itself.
       sharedDeparture =
-          new Departure(
-              new DepartureEvidence(
-                  null, Entry.NO_POSITION, false, null, false, DepartureEvidence.ALL_VERIFIED));
+          new Departure(new DepartureEvidence(null, Entry.NO_POSITION, false, null, false, 0));
     }
     return sharedDeparture;
   }

@@ -85,6 +85,7 @@ public final class HealthMonitor {
   private long stalledWriteNumber;
   private long syncStallNanos;
   private boolean hasCaughtUp;
+  private boolean hasReachedPeers;
   private Cause reportedCause = Cause.NONE;
   private String lastSlowSecond = "";
 
@@ -185,6 +186,7 @@ public final class HealthMonitor {
         sendReports(diagnoseReplica());
       }
     }
+    hasReachedPeers = hasReachedPeers || reachesFirstLedgerSizes();
     measureSyncStall(sample);
     measureChainStalls(sample);
     if (sampleCount == 0 || getNowNanos() - sampleStartNanos >= SAMPLE_NANOS) {
@@ -362,12 +364,31 @@ public final class HealthMonitor {
     return new Diagnosis(
         cause,
         mayVote() && !isHung && !isLagging,
+        !hasReachedPeers || !views.getHistory().historyDurable(),
         syncMicros,
         TimeUnit.NANOSECONDS.toMicros(
             samples.stream().mapToLong(sample -> sample.maxLagNanos).max().orElseThrow()),
         computeMedianMicros(
             sample -> sample.getMeanNanos(TimedStep.VALIDATION) + sample.getSyncNanos()),
         lossPerMillion);
+  }
+
+  /**
+   * Returns whether the ledger is as long as those of a quorum were after this replica's start. An
+   * empty or old disk has no gap until it installs a snapshot, so only the peers show what it
+   * lacks.
+   */
+  private boolean reachesFirstLedgerSizes() {
+    List<PublicKey> voters = directory.getVoters(chains.getOwnClusterId());
+    long reachedCount =
+        voters.stream()
+            .filter(
+                key ->
+                    key.equals(directory.getIdentityKey())
+                        || getPeer(key).getFirstLedgerSize() <= views.getLedger().getSize())
+            .count();
+    return !voters.isEmpty()
+        && reachedCount >= voters.size() - Configuration.computeFaultTolerance(voters.size());
   }
 
   private boolean mayVote() {

@@ -18,7 +18,13 @@ public record HealthStatus(
   public record VoterHealth(
       String name, Diagnosis diagnosis, long roundTripMicros, long lossPerMillion) {}
 
-  public long countVotingVoters() {
-    return voters.stream().filter(voter -> voter.diagnosis().voting()).count();
+  public FailureMargin computeFailureMargin() {
+    return FailureMargin.compute(
+        voters.stream()
+            .map(
+                voter ->
+                    new FailureMargin.Voter(
+                        voter.name(), voter.diagnosis().voting(), voter.diagnosis().lacksHistory()))
+            .toList());
   }
 }

@@ -9,6 +9,7 @@ final class PeerHealth {
   private static final double DECAY_PER_SAMPLE = 0.8;
 
   private @Nullable HealthReport report;
+  private long firstLedgerSize = Long.MAX_VALUE;
   private long arrivalNanos;
   private long roundTripNanos;
   private boolean lags;
@@ -16,6 +17,9 @@ final class PeerHealth {
   private double retransmittedCount;
 
   void recordReport(HealthReport newReport, Progress expectedProgress, long nowNanos) {
+    if (report == null) {
+      firstLedgerSize = newReport.progress().ledgerSize();
+    }
     report = newReport;
     arrivalNanos = nowNanos;
     lags = newReport.progress().isBehind(expectedProgress);
@@ -55,7 +59,14 @@ final class PeerHealth {
       return report.diagnosis();
     }
     HealthReport recent = findRecentReport(nowNanos);
-    return recent != null && isResponsive ? recent.diagnosis() : Diagnosis.SILENT;
+    return recent != null && isResponsive
+        ? recent.diagnosis()
+        : Diagnosis.createSilent(report != null && report.diagnosis().lacksHistory());
+  }
+
+  /** Returns the ledger size of the first report, or {@link Long#MAX_VALUE} without one. */
+  long getFirstLedgerSize() {
+    return firstLedgerSize;
   }
 
   /** A voter without a recent report can take no role either. */

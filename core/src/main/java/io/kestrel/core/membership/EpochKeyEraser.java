@@ -87,7 +87,7 @@ final class EpochKeyEraser {
 
   private List<PublicKey> listEndedKeys() {
     List<PublicKey> heldKeys = storage.epochKeys().listPublicKeys();
-    if (hasLeft()) {
+    if (hasLeft() || views.getHistory().handoverComplete()) {
       return heldKeys;
     }
     List<PublicKey> listedKeys = listLedgerKeys();

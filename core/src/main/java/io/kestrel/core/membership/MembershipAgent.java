@@ -192,7 +192,13 @@ public final class MembershipAgent {
         >= views.getLedger().getConfiguration(scope.clusterId()).epoch();
   }
 
+  /** The ledger of a released learner may lack its cancellation. */
   private @Nullable MemberState findOwnState() {
-    return views.getLedger().findMember(scope.clusterId(), scope.identityKey());
+    MemberState member = views.getLedger().findMember(scope.clusterId(), scope.identityKey());
+    return member != null
+            && member.getRole() == MemberRole.LEARNER
+            && views.getHistory().handoverComplete()
+        ? null
+        : member;
   }
 }

@@ -37,14 +37,28 @@ public record ReplicaStatus(
     HealthStatus health,
     Map<String, Long> queueDepths,
     List<String> equivocators) {
-  /** Returns why the replica refuses writes or does not vote, or null if it is ready. */
-  public @Nullable String findReadinessProblem() {
+  /** Returns why the replica refuses writes or does not vote, or null if it serves clients. */
+  public @Nullable String findServingProblem() {
     if (writeRefusal != null) {
       return writeRefusal.code() + ": " + writeRefusal.detail();
     }
     return health.diagnosis().voting()
         ? null
         : "NOT_VOTING: " + health.diagnosis().cause().getLabel();
+  }
+
+  /** Returns why a rollout must not proceed to the next voter, or null if it may. */
+  public @Nullable String findReadinessProblem() {
+    String servingProblem = findServingProblem();
+    if (servingProblem != null) {
+      return servingProblem;
+    }
+    if (health.diagnosis().lacksHistory()) {
+      return "HISTORY_INCOMPLETE: this voter or its archive lacks history; missing_entries="
+          + sync.missingEntryCount();
+    }
+    String risk = health.computeFailureMargin().findHistoryRisk();
+    return risk == null ? null : "HISTORY_AT_RISK: " + risk;
   }
 
   /** How far this replica holds, and has executed, one cluster's chain. */

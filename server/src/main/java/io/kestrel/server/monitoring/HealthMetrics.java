@@ -1,6 +1,7 @@
 package io.kestrel.server.monitoring;
 
 import io.kestrel.core.health.Cause;
+import io.kestrel.core.health.FailureMargin;
 import io.kestrel.core.health.HealthStatus;
 import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.support.MetricsPage;
@@ -28,10 +29,15 @@ final class HealthMetrics {
 
   static void addVoterMetrics(MetricsPage page, OrderingStatus ordering, HealthStatus health) {
     page.addValue("kestrel_voters", "The voters of this cluster.", ordering.voterCount());
+    FailureMargin margin = health.computeFailureMargin();
     page.addValue(
         "kestrel_quorum_margin",
-        "The voters that vote, minus the quorum size.",
-        health.countVotingVoters() - ordering.quorumSize());
+        "The voters that vote and hold the history, minus the quorum size.",
+        margin.value());
+    page.addValue(
+        "kestrel_incomplete_voters",
+        "The voters whose last report was that they lack history.",
+        margin.incompleteNames().size());
     page.addValues(
         "kestrel_voter_round_trip_seconds",
         "The round trip to a voter, with the queues of both event loops.",

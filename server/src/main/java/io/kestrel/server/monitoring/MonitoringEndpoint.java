@@ -18,6 +18,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves metrics, health checks and the status over plain HTTP. They hold no bank's data. Liveness
@@ -40,15 +41,15 @@ public final class MonitoringEndpoint implements AutoCloseable {
     routes =
         Map.of(
             "/livez", _ -> Page.createText(HTTP_OK, "ok"),
-            "/readyz", MonitoringEndpoint::checkReadiness,
+            "/servingz", status -> createProbePage(status.findServingProblem()),
+            "/readyz", status -> createProbePage(status.findReadinessProblem()),
             "/status", status -> new Page(HTTP_OK, "application/json", Json.format(status)),
             "/metrics",
                 status -> new Page(HTTP_OK, MetricsPage.CONTENT_TYPE, metrics.format(status)));
     server = new PageServer(address, this::createPage);
   }
 
-  private static Page checkReadiness(ReplicaStatus status) {
-    String problem = status.findReadinessProblem();
+  private static Page createProbePage(@Nullable String problem) {
     return problem == null
         ? Page.createText(HTTP_OK, "ok")
         : Page.createText(HTTP_UNAVAILABLE, problem);
@@ -57,7 +58,8 @@ public final class MonitoringEndpoint implements AutoCloseable {
   private Page createPage(HttpExchange exchange) {
     Function<ReplicaStatus, Page> route = routes.get(exchange.getRequestURI().getPath());
     if (route == null) {
-      return Page.createText(HTTP_NOT_FOUND, "expected /livez, /readyz, /status or /metrics");
+      return Page.createText(
+          HTTP_NOT_FOUND, "expected /livez, /servingz, /readyz, /status or /metrics");
     }
     try {
       return route.apply(

@@ -89,8 +89,12 @@ public final class ReplicaMetrics {
   private static void addLedgerMetrics(MetricsPage page, ReplicaStatus status) {
     page.addValue("kestrel_cluster_id", "The ID of this replica's cluster.", status.clusterId());
     page.addFlag(
-        "kestrel_ready",
+        "kestrel_serving",
         "Whether this replica accepts writes and votes.",
+        status.findServingProblem() == null);
+    page.addFlag(
+        "kestrel_ready",
+        "Whether it also holds the history, which would survive the loss of another voter.",
         status.findReadinessProblem() == null);
     page.addFlag(
         "kestrel_is_voter",

@@ -38,9 +38,20 @@ public record ArchiveScanner(ObjectStore store, SegmentLayout layout) {
     return namesByIndex;
   }
 
-  /** Returns whether an object has the name of the segment with {@code position}. */
-  public boolean listsPosition(long position) {
-    return !store.listNames(NAME_PREFIX + (position >>> layout.segmentLevel()) + ".").isEmpty();
+  /**
+   * Returns whether an object has the name of the segment with {@code position}, or of a later one.
+   *
+   * @throws ArchiveUnavailableException also for a store without an owner, such as the empty mount
+   *     point of an absent volume
+   */
+  public boolean listsPositionOrLater(long position) {
+    if (listSegments().ceilingKey(position >>> layout.segmentLevel()) != null) {
+      return true;
+    }
+    if (ObjectStores.readOwner(store) == null) {
+      throw new ArchiveUnavailableException("the store has no object named owner", null);
+    }
+    return false;
   }
 
   /** Returns the end of the segments that the readable catalogs list, which may have been lost. */

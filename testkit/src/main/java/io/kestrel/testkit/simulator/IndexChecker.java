@@ -21,6 +21,13 @@ import org.jspecify.annotations.Nullable;
  * IDs in the canonical ledger, up to its own size.
  */
 public final class IndexChecker {
+  private record Lookup(
+      SimulatedReplica member, Replica process, CompletableFuture<long[]> positions) {
+    boolean hasEnded() {
+      return positions.isDone() || !member.isRunning() || !member.getReplica().equals(process);
+    }
+  }
+
   private IndexChecker() {}
 
   static void checkIndex(String name, Replica replica, int clusterId, List<Entry> canonical) {
@@ -59,10 +66,13 @@ public final class IndexChecker {
     }
   }
 
-  /** Looks up every recorded ID on each running replica, with the blocks of its remote runs. */
+  /**
+   * Looks up every recorded ID on each running replica, with the blocks of its remote runs. Each
+   * look-up must end unless a fault stops its process.
+   */
   public static void checkResolvedIds(Simulation simulation, Duration timeout) {
     List<Entry> canonical = simulation.getOrderChecker().getEntries();
-    List<CompletableFuture<long[]>> lookups = new ArrayList<>();
+    List<Lookup> lookups = new ArrayList<>();
     for (SimulatedReplica member : simulation.getReplicas()) {
       Map<Integer, List<TransferKey>> keysByBankId = new TreeMap<>();
       long size = member.isRunning() ? member.getReplica().getLedger().getSize() : 0;
@@ -81,11 +91,18 @@ public final class IndexChecker {
         }
       }
       keysByBankId.values().removeIf(List::isEmpty);
-      keysByBankId.values().forEach(keys -> lookups.add(resolveKeys(member.getReplica(), keys)));
+      keysByBankId
+          .values()
+          .forEach(
+              keys ->
+                  lookups.add(
+                      new Lookup(
+                          member, member.getReplica(), resolveKeys(member.getReplica(), keys))));
     }
-    for (CompletableFuture<long[]> lookup : lookups) {
+    for (Lookup lookup : lookups) {
+      simulation.runUntil("a look-up of " + lookup.member().getName(), lookup::hasEnded, timeout);
       SimulationFailure.check(
-          Arrays.stream(simulation.await("a look-up", lookup, timeout))
+          Arrays.stream(lookup.positions().getNow(new long[0]))
               .noneMatch(position -> position == TransferIdIndex.ABSENT),
           "P4",
           "a replica claims a complete index, but finds a recorded ID absent");

@@ -59,7 +59,7 @@ class HealthTest {
     for (int count = 0; count < 10; count++) {
       for (SimulatedReplica peer : peers) {
         assertThat(listProblems(peer)).isEqualTo(Map.of(faulty.getName(), cause));
-        assertThat(getHealth(peer).countVotingVoters()).isEqualTo(votes ? 4 : 3);
+        assertThat(getHealth(peer).computeFailureMargin().value()).isEqualTo(votes ? 1 : 0);
       }
       assertThat(faulty.getReplica().getStatus().findReadinessProblem() == null).isEqualTo(votes);
       simulation.runFor(Duration.ofMillis(500));
@@ -83,7 +83,9 @@ class HealthTest {
       simulation.runFor(Duration.ofMillis(100));
       assertThat(listProblems(observer).values()).isSubsetOf(Cause.RECOVERING);
     }
-    assertThat(getHealth(observer).countVotingVoters()).isEqualTo(5);
+    assertThat(getHealth(observer).voters())
+        .hasSize(5)
+        .allMatch(voter -> voter.diagnosis().voting());
     assertThat(getHealth(observer).voters().getLast().roundTripMicros()).isBetween(300L, 2_000L);
     assertThat(getHealth(observer).voters().getLast().diagnosis().voteDelayMicros()).isPositive();
   }

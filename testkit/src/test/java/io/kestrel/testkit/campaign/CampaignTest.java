@@ -3,7 +3,6 @@ package io.kestrel.testkit.campaign;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CampaignTest {
   @Test
@@ -31,27 +30,18 @@ class CampaignTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "See journal/bugs/three-failing-seeds.md.",
-      withExceptions = AssertionError.class)
   void operatorGetsAnAnswerAfterDamageOnEveryVoterOfARegion() {
     assertThat(Campaign.runSeeds(ScenarioKind.ARCHIVE, 118_436, 1, _ -> {}).failureBySeed())
         .isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "See journal/bugs/three-failing-seeds.md.",
-      withExceptions = AssertionError.class)
   void lookupEndsWhileBackfillsAreBlocked() {
     assertThat(Campaign.runSeeds(ScenarioKind.COMBINED, 118_119, 1, _ -> {}).failureBySeed())
         .isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "See journal/bugs/three-failing-seeds.md.",
-      withExceptions = AssertionError.class)
   void rangeThatIsRecordedAfterADisableIsHeld() {
     assertThat(Campaign.runSeeds(ScenarioKind.ARCHIVE, 115_175, 1, _ -> {}).failureBySeed())
         .isEmpty();

@@ -58,8 +58,8 @@ final class HandoverMutations {
             "a learner relies on its old flag",
             "core.membership.MembershipAgent",
             "history = views.getHistory();",
-            "history = member.isComplete() ? new HistoryStatus(0, 0, false, true, false, false,"
-                + " null) : views.getHistory();",
+            "history = member.isComplete() ? new HistoryStatus(0, 0, false, true, true, false,"
+                + " false, null) : views.getHistory();",
             CAMPAIGN,
             "promoted as complete"),
         new Mutation(

@@ -8,6 +8,7 @@ import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.testkit.disk.SimulatedDisk;
+import io.kestrel.testkit.disk.SimulatedObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only intact copy of a segment is on the disks that leave, and no read has noticed. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -199,21 +199,60 @@ class DiskReadBackTest extends ArchiveScenarioSteps {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Peers no longer serve it; see journal/bugs/absent-learner-never-released.md.",
-      withExceptions = AssertionError.class)
   void learnerThatWasDownDuringItsCancellationIsReleased() {
-    assertThat(canBeSwitchedOff(cancelStoppedLearner())).isTrue();
+    SimulatedReplica learner = cancelStoppedLearner();
+
+    assertThat(canBeSwitchedOff(learner)).isTrue();
+    assertThat(learner.getReplica().getStatus().membership().role()).isNull();
+    assertThat(learner.getStorage().epochKeys().listPublicKeys()).isEmpty();
   }
 
   @Test
-  void learnerThatWasDownDuringItsCancellationIsReleasedAfterASecondOne() {
+  void releasedLearnerCanBeAddedAgain() {
     SimulatedReplica learner = cancelStoppedLearner();
 
     submitChange(new MemberOperation.AddMember(learner.getMember()));
-    cancelLearner(learner);
 
-    assertThat(canBeSwitchedOff(learner)).isTrue();
+    assertThat(canBeSwitchedOff(learner)).isFalse();
+    interceptor.clearRule();
+    waitUntilVoting(learner);
+  }
+
+  @Test
+  void stalledLearnerThatIsStillListedIsNotReleased() {
+    startWithHistory(4, 4, 4);
+    SimulatedReplica learner = addWaitingLearner();
+
+    simulation.getLinks().cutLinks((from, to) -> !from.region().equals(to.region()));
+    simulation.runFor(Duration.ofSeconds(30));
+
+    assertThat(canBeSwitchedOff(learner)).isFalse();
+    assertThat(learner.getStorage().epochKeys().listPublicKeys()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "disks", "archive"})
+  void absentLearnerIsReleasedOnlyIfAllThatItHoldsIsIntact(String damage) {
+    startWithHistory(4);
+    List<SimulatedReplica> voters = simulation.getVoters(FRANKFURT);
+    SimulatedReplica learner = addWaitingLearner();
+    learner.kill();
+    cancelLearner(learner);
+    if (damage.equals("disks")) {
+      voters.forEach(DiskReadBackTest::damageSegment);
+    } else {
+      interceptor.clearRule();
+      SimulatedObjectStore store = setNewArchive(FRANKFURT);
+      dropFirstRun(FRANKFURT);
+      if (damage.equals("archive")) {
+        store.deleteObjects("segment-3.");
+      }
+    }
+
+    learner.start();
+    simulation.runFor(Duration.ofSeconds(40));
+
+    assertThat(canBeSwitchedOff(learner)).isEqualTo(damage.equals("none"));
   }
 
   /** Returns the learner 20 s after its next start. */

@@ -61,14 +61,14 @@ class DiskRecoveryTest extends MembershipScenario {
     simulation.finish(TIMEOUT);
   }
 
-  /** These values are the source of /readyz, the metrics and {@code kestrel status}. */
+  /** These values are the source of the probes, the metrics and {@code kestrel status}. */
   private boolean isReportedAsVoting(SimulatedReplica voter) {
     for (SimulatedReplica reporter : simulation.getReplicas(voter.getClusterId())) {
       if (!reporter.isRunning()) {
         continue;
       }
       ReplicaStatus status = reporter.getReplica().getStatus();
-      if ((reporter.equals(voter) && status.findReadinessProblem() == null)
+      if ((reporter.equals(voter) && status.findServingProblem() == null)
           || status.health().voters().stream()
               .anyMatch(peer -> peer.name().equals(voter.getName()) && peer.diagnosis().voting())) {
         return true;

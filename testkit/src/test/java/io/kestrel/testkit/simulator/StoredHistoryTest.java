@@ -10,6 +10,7 @@ import io.kestrel.protocol.crypto.PublicKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 /** Drives a {@link StoredHistory} by hand, on the stores of a running voter. */
@@ -21,14 +22,7 @@ class StoredHistoryTest extends ArchiveScenarioSteps {
     Ledger ledger = voter.getReplica().getLedger();
     long size = ledger.getSize();
     AtomicBoolean isComplete = new AtomicBoolean(true);
-    var history =
-        new StoredHistory(
-            FRANKFURT,
-            voter.getStorage(),
-            ledger,
-            isComplete::get,
-            new FinishedReadBacks(),
-            requireNonNull(voter.findProcess()));
+    StoredHistory history = createHistory(voter, isComplete::get);
     var _ = history.confirmLocalSize(size);
     history.onTick();
 
@@ -43,6 +37,45 @@ class StoredHistoryTest extends ArchiveScenarioSteps {
     history.onTick();
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(history.confirmLocalSize(size)).isInstanceOf(SyncResponse.Stored.class);
+  }
+
+  @Test
+  void flushFromBeforeATemporaryRetentionFloorConfirmsNothing() {
+    startSmallNetwork(4, 4);
+    growLedger(2 * FINAL_RUN_ENTRY_COUNT);
+    SimulatedReplica voter = getLeader(FRANKFURT);
+    long size = voter.getReplica().getLedger().getSize();
+    StoredHistory history = createHistory(voter, () -> true);
+    var _ = history.confirmLocalSize(size);
+    history.onTick();
+    // Without the other region's confirmation, the floor rises and no file is deleted.
+    interceptor.setRule(
+        transmission -> {
+          if (!(transmission.getMessage() instanceof SyncResponse.Stored)) {
+            transmission.deliver();
+          }
+        });
+    setNewArchive(FRANKFURT);
+    waitUntilDropped(FRANKFURT, FINAL_RUN_ENTRY_COUNT);
+    history.onTick();
+    assertThat(history.confirmLocalSize(size)).isInstanceOf(SyncResponse.Stored.class);
+
+    disableArchive(FRANKFURT);
+
+    assertThat(history.confirmLocalSize(size)).isInstanceOf(SyncResponse.Unavailable.class);
+    history.onTick();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(history.confirmLocalSize(size)).isInstanceOf(SyncResponse.Stored.class);
+  }
+
+  private static StoredHistory createHistory(SimulatedReplica voter, BooleanSupplier isComplete) {
+    return new StoredHistory(
+        FRANKFURT,
+        voter.getStorage(),
+        voter.getReplica().getLedger(),
+        isComplete,
+        new FinishedReadBacks(),
+        requireNonNull(voter.findProcess()));
   }
 
   private static final class FinishedReadBacks implements StoredHistory.ReadBacks {
@@ -64,6 +97,11 @@ class StoredHistoryTest extends ArchiveScenarioSteps {
     @Override
     public boolean awaitsDiskReadBack(PublicKey requester) {
       return false;
+    }
+
+    @Override
+    public boolean releasesUnlisted(PublicKey requester, long executedHeight) {
+      return true;
     }
 
     @Override

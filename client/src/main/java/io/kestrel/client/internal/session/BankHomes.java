@@ -17,12 +17,16 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the moves of a connection's banks. Whenever the voters of any region report a further
  * move, f + 1 of them are asked for each bank's home. A home that is outdated costs only time,
  * because a request counts only under the home generation that it names.
+ *
+ * <p>A recovery can void a move without a trace, and leave a connection in the former new home. So
+ * in a recovered network each bank's home is polled once even without a move.
  */
 final class BankHomes {
   /** A moved bank's cluster, or a predecessor of it, in one home generation. */
@@ -32,6 +36,8 @@ final class BankHomes {
 
   private final SessionEnvironment environment;
   private final TrustedState trustedState;
+  private final boolean isRecovered;
+  private final BooleanSupplier canPoll;
   private final Runnable changeListener;
   private final Map<Integer, Home> homesByBankId = new HashMap<>();
   private final Map<Integer, Long> checkedMoveCountsByBankId = new HashMap<>();
@@ -47,13 +53,21 @@ final class BankHomes {
   /** The highest count that a correct voter of a readable session reported at the last tick. */
   private long moveCount;
 
-  BankHomes(SessionEnvironment environment, TrustedState trustedState, Runnable changeListener) {
+  /** {@code canPoll} tells whether any session is readable. */
+  BankHomes(
+      SessionEnvironment environment,
+      TrustedState trustedState,
+      boolean isRecovered,
+      BooleanSupplier canPoll,
+      Runnable changeListener) {
+    this.isRecovered = isRecovered;
+    this.canPoll = canPoll;
     this.environment = environment;
     this.trustedState = trustedState;
     this.changeListener = changeListener;
   }
 
-  /** Returns null unless the bank is known to have moved. */
+  /** Returns null unless the bank is known to have moved, or its network is recovered. */
   @Nullable Home findHome(int bankId) {
     return homesByBankId.get(bankId);
   }
@@ -90,7 +104,7 @@ final class BankHomes {
     moveCount = 0;
     for (ClusterSession session : sessions) {
       long reportedCount = session.computeLowerBound(ReplicaState::getMoveCount);
-      if (reportedCount > moveCount && session.isReadable()) {
+      if ((reportedCount > moveCount || (isRecovered && source == null)) && session.isReadable()) {
         moveCount = reportedCount;
         source = session;
       }
@@ -108,14 +122,17 @@ final class BankHomes {
   }
 
   private boolean isUnchecked(int bankId) {
-    return checkedMoveCountsByBankId.getOrDefault(bankId, 0L) < moveCount;
+    Long checkedCount = checkedMoveCountsByBankId.get(bankId);
+    return checkedCount != null
+        ? checkedCount < moveCount
+        : moveCount > 0 || (isRecovered && canPoll.getAsBoolean());
   }
 
   private boolean needsPoll(Principal principal) {
     OptionalInt bankId = principal.findBankId();
     return bankId.isPresent()
         && isUnchecked(bankId.getAsInt())
-        && rejectedMoveCounts.getOrDefault(principal, 0L) < moveCount;
+        && rejectedMoveCounts.getOrDefault(principal, -1L) < moveCount;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -143,7 +160,9 @@ final class BankHomes {
           }
           checkedMoveCountsByBankId.merge(bankId, minMoveCount, Math::max);
           Home known = findHome(bankId);
-          if (home.generation() > (known == null ? 0 : known.generation())) {
+          if (known == null
+              ? isRecovered || home.generation() > 0
+              : home.generation() > known.generation()) {
             homesByBankId.put(bankId, home);
           }
           return true;

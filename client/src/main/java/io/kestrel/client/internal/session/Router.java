@@ -103,7 +103,13 @@ public final class Router {
     this.topologyFollower =
         new TopologyFollower(
             environment, trustedState, genesis, this::findTopologySession, this::updateHome);
-    this.bankHomes = new BankHomes(environment, trustedState, this::reportChange);
+    this.bankHomes =
+        new BankHomes(
+            environment,
+            trustedState,
+            genesis.findRecovery() != null,
+            () -> listSessions().stream().anyMatch(ClusterSession::isReadable),
+            this::reportChange);
     this.seeds = new SeedLinks(environment, seedAddresses);
     this.successorSearch =
         new SuccessorSearch(

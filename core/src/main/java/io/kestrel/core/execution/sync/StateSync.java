@@ -138,6 +138,7 @@ public final class StateSync implements ExecutionListener {
   private long previousCutLedgerSize;
   private long lastCutMillis;
   private boolean diverged;
+  private boolean isHistoryDurable;
 
   /** The caller adds the new instance to the listeners of {@code executor}. */
   public StateSync(
@@ -259,6 +260,7 @@ public final class StateSync implements ExecutionListener {
             () -> new Confirmations(client, scheduler),
             archiveSync::holdsExpiredData,
             archiveSync::awaitsOtherRegions,
+            this::getOwnExecutedHeight,
             locator::getNewestConfiguration,
             new RemainingClusters(
                 locator::listTrustedClusterIds,
@@ -395,6 +397,7 @@ public final class StateSync implements ExecutionListener {
         unindexedEntryCount,
         indexer.areAllBanksComplete(),
         holdsWholeHistory() && unindexedEntryCount == 0,
+        isHistoryDurable,
         isHandoverComplete(),
         catchUp.isInstallationPending(),
         findRunCertification());
@@ -460,6 +463,7 @@ public final class StateSync implements ExecutionListener {
 
   @Override
   public void onRestored() {
+    isHistoryDurable = false;
     catchUp.onProgress();
     handover.onRestored();
     archiveSync.onRestored();
@@ -485,6 +489,9 @@ public final class StateSync implements ExecutionListener {
     clusterIdMonitor.onTick();
     additionCollector.onTick();
     archiveSync.onTick();
+    isHistoryDurable =
+        storedHistory.confirmLocalSize(0) instanceof SyncResponse.Stored
+            && !archiveSync.mayHoldLastCopy();
     storedHistory.onTick();
     runMaintenance.startNextStep();
     handover.requestConfirmations();
@@ -498,6 +505,10 @@ public final class StateSync implements ExecutionListener {
         && holdsWholeHistory()
         // Without their entries, nobody can build the runs again.
         && (archiveSync.getStatus().retentionFloor() == 0 || indexer.countUnindexedEntries() == 0);
+  }
+
+  private long getOwnExecutedHeight() {
+    return executor.getExecutedHeight(chains.getOwnClusterId());
   }
 
   private boolean holdsWholeHistory() {
@@ -537,6 +548,11 @@ public final class StateSync implements ExecutionListener {
     @Override
     public boolean awaitsDiskReadBack(PublicKey requester) {
       return archiveSync.awaitsDiskReadBack(requester);
+    }
+
+    @Override
+    public boolean releasesUnlisted(PublicKey requester, long executedHeight) {
+      return executedHeight < getOwnExecutedHeight() && archiveSync.releasesUnlisted(requester);
     }
 
     @Override

@@ -140,6 +140,7 @@ final class SyncServer {
     } else if (request instanceof SyncRequest.GetProofs
         || request instanceof SyncRequest.GetAdditions
         || (request instanceof SyncRequest.ConfirmRetired && makesClaims)
+        || (request instanceof SyncRequest.ConfirmUnlisted && makesClaims)
         || (request instanceof SyncRequest.ConfirmEpochStored && makesClaims)
         || (request instanceof SyncRequest.ConfirmStored(long ledgerSize)
             && storedHistory.isDepartureSize(ledgerSize))) {
@@ -209,6 +210,10 @@ final class SyncServer {
       case SyncRequest.GetBalancePart getPart -> archiveSync.prepareBalancePart(getPart);
       case SyncRequest.ConfirmEpochStored(long epoch) -> {
         SyncResponse response = storedHistory.confirmEpoch(requester, epoch);
+        yield () -> response;
+      }
+      case SyncRequest.ConfirmUnlisted(long executedHeight) -> {
+        SyncResponse response = storedHistory.confirmUnlisted(requester, executedHeight);
         yield () -> response;
       }
       case SyncRequest.GetReadBackSize getSize -> {

@@ -14,6 +14,7 @@ import io.kestrel.protocol.membership.Voter;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -24,6 +25,9 @@ import java.util.stream.Stream;
  * <p>A cluster stores a history once f + 1 of its current voters confirm it at the same time. A
  * removed member needs that of its own cluster, and a replica of a retired cluster needs it of a
  * majority of the others. Each departure needs its own handover.
+ *
+ * <p>Peers stop serving a cancelled learner, which may therefore never execute its cancellation. So
+ * a learner that executes nothing asks the voters whether they still list it.
  */
 public final class HistoryHandover {
 
@@ -31,6 +35,9 @@ public final class HistoryHandover {
    * Peers stop serving a member that is not listed, so its ledger ends soon after its last epoch.
    */
   private static final int RECENT_PROOF_COUNT = 64;
+
+  /** About 5 s of calls of {@link #requestConfirmations}. */
+  private static final int STALL_TICK_COUNT = 25;
 
   private final int ownClusterId;
   private final PublicKey identityKey;
@@ -46,6 +53,7 @@ public final class HistoryHandover {
   private final BooleanSupplier awaitsOtherRegions;
 
   private final Confirmations prefixConfirmations;
+  private final LongSupplier executedHeight;
 
   /** Returns a cluster's newest proved configuration, which may be beyond the end of the ledger. */
   private final IntFunction<Configuration> newestConfigurations;
@@ -56,6 +64,10 @@ public final class HistoryHandover {
   private int pollIndex;
   private boolean wasMember;
   private boolean complete;
+  private long stalledTickCount;
+
+  /** Whether f + 1 voters have released this learner, which its own ledger still lists. */
+  private boolean isUnlisted;
 
   public HistoryHandover(
       int ownClusterId,
@@ -65,10 +77,12 @@ public final class HistoryHandover {
       Supplier<Confirmations> confirmationsFactory,
       BooleanSupplier holdsExpiredData,
       BooleanSupplier awaitsOtherRegions,
+      LongSupplier executedHeight,
       IntFunction<Configuration> newestConfigurations,
       RemainingClusters remainingClusters) {
     this.remainingClusters = remainingClusters;
     this.ownClusterId = ownClusterId;
+    this.executedHeight = executedHeight;
     this.identityKey = identityKey;
     this.ledger = ledger;
     this.proofs = proofs;
@@ -81,13 +95,16 @@ public final class HistoryHandover {
 
   /** Returns whether this replica has left, and its successors have confirmed its history since. */
   public boolean isComplete() {
-    return hasLeft() && (complete || getOwnCluster().getStatus() == ClusterStatus.CANCELLED);
+    return isUnlisted
+        || (hasLeft() && (complete || getOwnCluster().getStatus() == ClusterStatus.CANCELLED));
   }
 
   /** Called after each cut, which may drop this replica before its handover, or admit it again. */
   public void recordRole() {
     MemberState member = ledger.findMember(ownClusterId, identityKey);
     wasMember |= member != null;
+    stalledTickCount = 0;
+    isUnlisted = false;
     if (member != null && member.getRole() != MemberRole.RETIRING) {
       complete = false;
       requiredSize = 0;
@@ -114,6 +131,13 @@ public final class HistoryHandover {
   }
 
   public void requestConfirmations() {
+    if (++stalledTickCount >= STALL_TICK_COUNT && !isUnlisted && isLearnerOfActiveCluster()) {
+      isUnlisted =
+          confirmations.pollVoters(
+              newestConfigurations.apply(ownClusterId),
+              identityKey,
+              new SyncRequest.ConfirmUnlisted(executedHeight.getAsLong()));
+    }
     if (!hasLeft() || isComplete()) {
       return;
     }
@@ -182,6 +206,14 @@ public final class HistoryHandover {
   /** The confirmations for a retired cluster always cover the successors' archives. */
   private boolean needsPrefixConfirmation() {
     return getOwnCluster().isListed() && holdsExpiredData.getAsBoolean();
+  }
+
+  private boolean isLearnerOfActiveCluster() {
+    MemberState member = ledger.findMember(ownClusterId, identityKey);
+    return member != null
+        && member.getRole() == MemberRole.LEARNER
+        && getOwnCluster().getStatus() == ClusterStatus.ACTIVE
+        && newestConfigurations.apply(ownClusterId).findVoter(identityKey) == null;
   }
 
   private boolean hasLeft() {

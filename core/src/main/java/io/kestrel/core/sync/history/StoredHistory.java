@@ -27,6 +27,9 @@ public final class StoredHistory {
 
     boolean awaitsDiskReadBack(PublicKey requester);
 
+    /** Returns whether an unlisted {@code requester} has a shorter ledger, and is released. */
+    boolean releasesUnlisted(PublicKey requester, long executedHeight);
+
     List<String> listAwaitedMembers();
   }
 
@@ -41,8 +44,11 @@ public final class StoredHistory {
   /** The result of {@link #computeRevision} when the flush of {@link #durableSize} began. */
   private long durableRevision;
 
-  /** The retention floor when that flush began. It covers no lower position. */
+  /** The highest retention floor since that flush began. It covers no lower position. */
   private long durableFloor;
+
+  /** The same for the flush that runs. */
+  private long flushFloor;
 
   private long incompleteTickCount;
   private boolean flushRequested;
@@ -90,6 +96,15 @@ public final class StoredHistory {
             && (member == null || member.getRole() != MemberRole.LEARNER)
             && !readBacks.awaitsDiskReadBack(requester)
         ? confirmLocalSize(ledger.getClusters().get(ownClusterId).getEpochStartPosition() + 1)
+        : new SyncResponse.Unavailable();
+  }
+
+  /** Answers a learner that may have missed its cancellation. */
+  public SyncResponse confirmUnlisted(PublicKey requester, long executedHeight) {
+    return ledger.findMember(ownClusterId, requester) == null
+            && confirmEpoch(requester, 0) instanceof SyncResponse.Stored stored
+            && readBacks.releasesUnlisted(requester, executedHeight)
+        ? stored
         : new SyncResponse.Unavailable();
   }
 
@@ -147,13 +162,16 @@ public final class StoredHistory {
       incompleteTickCount++;
       flushRequested = false;
     }
+    long floor = storage.entries().getRetentionFloor();
+    durableFloor = Math.max(durableFloor, floor);
+    flushFloor = Math.max(flushFloor, floor);
     long revision = computeRevision();
     if (!flushRequested || flushing || !storage.entries().getMissingRanges().isEmpty()) {
       return;
     }
     flushing = true;
     long size = ledger.getSize();
-    long floor = storage.entries().getRetentionFloor();
+    flushFloor = floor;
     storage
         .entries()
         .flush(
@@ -167,7 +185,7 @@ public final class StoredHistory {
                     flushedSize -> {
                       durableSize = flushedSize;
                       durableRevision = revision;
-                      durableFloor = floor;
+                      durableFloor = flushFloor;
                       flushRequested = false;
                       flushing = false;
                     }));

@@ -35,6 +35,7 @@ public record SyncFrame(long requestId, SyncMessage message) implements Encodabl
           case GET_CHUNK -> SyncRequest.GetChunk.decode(reader);
           case GET_ENTRIES -> SyncRequest.GetEntries.decode(reader);
           case CONFIRM_RETIRED -> SyncRequest.ConfirmRetired.decode(reader);
+          case CONFIRM_UNLISTED -> SyncRequest.ConfirmUnlisted.decode(reader);
           case CONFIRM_STORED -> SyncRequest.ConfirmStored.decode(reader);
           case CONFIRM_EPOCH_STORED -> SyncRequest.ConfirmEpochStored.decode(reader);
           case SIGN_ADDITION -> new SyncRequest.SignAddition(reader.readShort());

@@ -14,6 +14,7 @@ public sealed interface SyncMessage extends Encodable permits SyncRequest, SyncR
     CONFIRM_STORED,
     CONFIRM_EPOCH_STORED,
     CONFIRM_RETIRED,
+    CONFIRM_UNLISTED,
     SIGN_ADDITION,
     GET_ADDITIONS,
     GET_RUN_MANIFEST,

@@ -320,6 +320,29 @@ public sealed interface SyncRequest extends SyncMessage {
     }
   }
 
+  /**
+   * Asks a voter to confirm that it no longer lists the requester, and that its region has verified
+   * all that the requester's disk may hold.
+   *
+   * @param executedHeight how far the requester has executed their cluster's chain. A voter that is
+   *     beyond it has executed the requester's admission.
+   */
+  record ConfirmUnlisted(long executedHeight) implements SyncRequest {
+    static ConfirmUnlisted decode(ByteReader reader) {
+      return new ConfirmUnlisted(reader.readNonNegativeLong("executedHeight"));
+    }
+
+    @Override
+    public Type getType() {
+      return Type.CONFIRM_UNLISTED;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeLong(executedHeight);
+    }
+  }
+
   /** Asks a replica to confirm that it has executed the retirement of {@code clusterId}. */
   record ConfirmRetired(int clusterId) implements SyncRequest {
     static ConfirmRetired decode(ByteReader reader) {

@@ -50,6 +50,12 @@ public final class FastestPeerClient {
   private final Environment environment;
   private final Map<PublicKey, Rating> ratings = new HashMap<>();
 
+  /**
+   * While set, no rating expires. A caller that needs longer than the lifetime to ask each local
+   * peer would otherwise never ask another region.
+   */
+  private boolean wasLocalPeerUnavailable;
+
   public FastestPeerClient(
       Ledger ledger,
       PeerDirectory directory,
@@ -134,6 +140,7 @@ public final class FastestPeerClient {
     boolean isUnavailable =
         outcome instanceof RequestOutcome.Failed<?> failed
             && failed.cause() == RequestOutcome.Cause.UNAVAILABLE;
+    wasLocalPeerUnavailable = isUnavailable && directory.isLocalPeer(peer);
     ratings.put(
         peer,
         new Rating(
@@ -156,7 +163,9 @@ public final class FastestPeerClient {
 
   private @Nullable PublicKey selectPeer(List<PublicKey> peers) {
     long nowNanos = environment.scheduler().getMonotonicNanos();
-    ratings.values().removeIf(rating -> rating.expiryNanos() < nowNanos);
+    if (!wasLocalPeerUnavailable) {
+      ratings.values().removeIf(rating -> rating.expiryNanos() < nowNanos);
+    }
     Collections.shuffle(peers, environment.random());
     return peers.stream()
         .min(
