@@ -50,6 +50,7 @@ class ArchitectureTest {
           "failover",
           "exchange",
           "membership",
+          "adapter",
           "sync",
           "archive",
           "execution",

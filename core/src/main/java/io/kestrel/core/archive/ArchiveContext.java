@@ -1,10 +1,10 @@
 package io.kestrel.core.archive;
 
-import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.core.sync.request.KnownPeers;
 import io.kestrel.core.sync.request.SyncClient;
 import io.kestrel.core.sync.trust.OfferSigner;
 import io.kestrel.ledger.ClusterState;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record ArchiveContext(
     OfferSigner signer,
     ReplicaStorage storage,
-    PeerDirectory directory,
+    KnownPeers directory,
     SyncClient client,
     Environment environment) {
   /** Called on the replica thread. */

@@ -2,6 +2,7 @@ package io.kestrel.core.chain;
 
 import io.kestrel.core.runtime.EventLoopLag;
 import io.kestrel.core.stage.Peer;
+import io.kestrel.core.stage.PeerTable;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.ClusterStatus;
 import io.kestrel.ledger.MemberState;
@@ -52,7 +53,7 @@ public final class PeerDirectory implements ChainListener {
   private final Map<Integer, List<PublicKey>> relaysByClusterId = new HashMap<>();
   private final Map<PublicKey, String> retiredSourceAddresses = new LinkedHashMap<>();
   private final EventLoopLag eventLoopLag = new EventLoopLag();
-  private List<PublicKey> localPeers = List.of();
+  private PeerTable table = PeerTable.EMPTY;
   private long membershipVersion = -1;
   private double intervalFactor = 1;
   private boolean stale = true;
@@ -117,26 +118,25 @@ public final class PeerDirectory implements ChainListener {
     return contact == null ? null : contact.peer;
   }
 
-  /** Returns the address of a peer or of one of the {@link #listRetiredSources}, or null. */
+  /** Returns the address of a peer or of one from {@link #addRetiredSources}, or null. */
   public @Nullable String findAddress(PublicKey peerKey) {
     Peer peer = findPeer(peerKey);
     return peer != null ? peer.member().peerAddress() : retiredSourceAddresses.get(peerKey);
   }
 
   /**
-   * Returns the last voters of the retired clusters, and lets this replica connect to them. They do
-   * not become peers, so they are served only what is public.
+   * Lets this replica connect to the last voters of retired clusters. They do not become peers, so
+   * they are served only what is public.
    */
-  public List<PublicKey> listRetiredSources() {
-    for (ClusterState cluster : views.getLedger().getClusters()) {
-      if (cluster.getStatus() == ClusterStatus.RETIRED) {
-        for (Voter voter : cluster.getConfiguration().voters()) {
-          retiredSourceAddresses.put(voter.getIdentityKey(), voter.member().peerAddress());
-        }
-      }
+  public void addRetiredSources(List<Member> members) {
+    for (Member member : members) {
+      retiredSourceAddresses.put(member.identityKey(), member.peerAddress());
     }
-    retiredSourceAddresses.remove(identityKey);
-    return List.copyOf(retiredSourceAddresses.keySet());
+  }
+
+  public PeerTable getTable() {
+    refresh();
+    return table;
   }
 
   public boolean isLocalPeer(PublicKey peerKey) {
@@ -147,7 +147,7 @@ public final class PeerDirectory implements ChainListener {
   /** Returns the other voters, learners and retiring members of this replica's cluster. */
   public List<PublicKey> getLocalPeers() {
     refresh();
-    return localPeers;
+    return table.localPeers();
   }
 
   /** Returns a cluster's newest known voters in order; its future voters if it is being added. */
@@ -300,7 +300,7 @@ public final class PeerDirectory implements ChainListener {
             local.add(peerKey);
           }
         });
-    localPeers = List.copyOf(local);
+    table = new PeerTable(peers, local, votersByClusterId);
     computeFactors();
   }
 

@@ -1,8 +1,5 @@
 package io.kestrel.core.divergence;
 
-import io.kestrel.core.chain.Chain;
-import io.kestrel.core.chain.ChainStore;
-import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.execution.snapshot.SnapshotFetcher;
 import io.kestrel.core.execution.sync.StateSync;
 import io.kestrel.core.merge.CutExecutor;
@@ -10,6 +7,7 @@ import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.EpochKeys;
 import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.core.sync.request.KnownPeers;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.codec.ByteReader;
@@ -23,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +39,9 @@ import org.jspecify.annotations.Nullable;
 public final class DivergenceMonitor {
   private static final long TICK_NANOS = 10 * Scheduler.TICK_NANOS;
 
-  private final ChainStore chains;
   private final Ledger ledger;
   private final CutExecutor executor;
-  private final PeerDirectory directory;
+  private final KnownPeers directory;
   private final SnapshotFetcher fetcher;
   private final ReplicaStorage storage;
   private final Environment environment;
@@ -59,15 +57,14 @@ public final class DivergenceMonitor {
   /** Adds its own listeners to {@code executor} and {@code sync}. */
   public DivergenceMonitor(
       SigningContext signing,
-      ChainStore chains,
       Ledger ledger,
       CutExecutor executor,
-      PeerDirectory directory,
+      KnownPeers directory,
       StateSync sync,
       ReplicaStorage storage,
       Environment environment,
       Runnable stopAnswering) {
-    this.chains = chains;
+
     this.ledger = ledger;
     this.executor = executor;
     this.directory = directory;
@@ -110,12 +107,12 @@ public final class DivergenceMonitor {
   }
 
   private void runTick() {
-    Chain ownChain = chains.findOwnChain();
-    if (ownChain == null) {
+    // The chains' configurations come from certified batches, and not from the state in doubt.
+    Configuration own = directory.getSnapshot().findConfiguration(directory.getOwnClusterId());
+    // A majority of the regions is unknown until ordering has reported the chain of a new one.
+    if (own == null || listConfigurations().size() < ledger.getTopology().clusterIds().size()) {
       return;
     }
-    // The chains' configurations come from certified batches, and not from the state in doubt.
-    Configuration own = ownChain.getConfiguration();
     tally.removeSenders(peer -> directory.findPeer(peer) == null);
     OwnDigests.SnapshotId certified =
         ownDigests.updateCertifiedSnapshot(digest -> tally.hasWeakQuorum(own, digest));
@@ -209,7 +206,8 @@ public final class DivergenceMonitor {
 
   private List<Configuration> listConfigurations() {
     return ledger.getTopology().clusterIds().stream()
-        .map(clusterId -> chains.getChain(clusterId).getConfiguration())
+        .flatMap(
+            clusterId -> Stream.ofNullable(directory.getSnapshot().findConfiguration(clusterId)))
         .toList();
   }
 

@@ -1,9 +1,9 @@
 package io.kestrel.core.divergence;
 
-import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.EpochKeys;
+import io.kestrel.core.sync.request.KnownPeers;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class ReportPublisher {
   private final SigningContext signing;
   private final EpochKeys epochKeys;
-  private final PeerDirectory directory;
+  private final KnownPeers directory;
   private final Network network;
 
   /** Only known peers are added, and each is answered once per tick. */
@@ -27,7 +27,7 @@ final class ReportPublisher {
   private ReportMessage.@Nullable SignedReport published;
 
   ReportPublisher(
-      SigningContext signing, EpochKeys epochKeys, PeerDirectory directory, Network network) {
+      SigningContext signing, EpochKeys epochKeys, KnownPeers directory, Network network) {
     this.signing = signing;
     this.epochKeys = epochKeys;
     this.directory = directory;

@@ -1,6 +1,7 @@
 package io.kestrel.core.replica;
 
 import io.kestrel.consensus.AgreementEngines;
+import io.kestrel.core.adapter.PeerPublisher;
 import io.kestrel.core.api.SessionAcceptor;
 import io.kestrel.core.apiadapter.OrderingAdapter;
 import io.kestrel.core.chain.Chain;
@@ -68,6 +69,7 @@ public final class Replica {
   private final ExecutionStage execution;
   private final ApiStage api;
   private final Environment executionEnvironment;
+  private final PeerPublisher peerPublisher;
   private final DrainController drain;
   private final MessageDispatcher dispatcher;
 
@@ -113,15 +115,8 @@ public final class Replica {
             state.directory,
             state.clock,
             environment);
-    execution =
-        new ExecutionStage(
-            context,
-            executionEnvironment,
-            state,
-            exchange,
-            this::findLeader,
-            this::getPacingDelayNanos,
-            this::stopAnswering);
+    execution = new ExecutionStage(context, executionEnvironment, state, this::stopAnswering);
+
     ordering =
         new OrderingStage(
             context, environment, samples, addressProber, state, exchange, execution.sync);
@@ -147,6 +142,7 @@ public final class Replica {
     // The API's submissions must reach ordering after the results of all cuts that the API has
     // seen.
     execution.connect(dispatcher, ordering);
+    peerPublisher = execution.connectOrdering(ordering, network);
     api.connect(dispatcher);
   }
 
@@ -198,9 +194,13 @@ public final class Replica {
     execution.sync.restoreNewestSnapshot();
     state.replayLog(environment.diagnostics());
     ordering.start();
+    peerPublisher.start(environment.scheduler());
+    links.deliverPending();
     execution.start();
     api.start();
     drain.start();
+    // A replica that is still diverged after a repair stops before it votes or answers.
+    links.deliverPending();
     links.start(stage -> runtimes.apply(stage).inbox());
   }
 
@@ -307,17 +307,11 @@ public final class Replica {
   }
 
   private void stopAnswering() {
-    handOverLeadership();
-    network.restrictToRecovery();
-    execution.sync.serveOnlyVerifiableData();
+
     api.fromExecution.send(target -> target.stopAnswering(DIVERGED.detail()));
   }
 
   private @Nullable PublicKey findLeader() {
     return ordering.ownChain.agreement.findLeader();
-  }
-
-  private long getPacingDelayNanos() {
-    return ordering.ownChain.pacer.getExtraDelayNanos();
   }
 }

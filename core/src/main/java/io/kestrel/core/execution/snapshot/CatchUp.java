@@ -1,7 +1,7 @@
 package io.kestrel.core.execution.snapshot;
 
-import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.sync.message.SnapshotManifest;
+import io.kestrel.core.sync.request.KnownPeers;
 import io.kestrel.core.sync.request.PeerSelector;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -42,11 +42,9 @@ public final class CatchUp {
   private final SnapshotRestorer restorer;
   private final SnapshotSchedule schedule;
   private final PeerSelector peers;
-  private final PeerDirectory directory;
+  private final KnownPeers directory;
   private final BooleanSupplier isMember;
-  private final BooleanSupplier isBehindPrunedLog;
-  private final BooleanSupplier arePeersAhead;
-  private final BooleanSupplier isOwnChainOverdue;
+
   private final Ledger ledger;
   private boolean recoveringFromStall;
   private long lastAttemptedSequence;
@@ -69,28 +67,20 @@ public final class CatchUp {
    * Creates the trigger.
    *
    * @param isMember whether the executed ledger lists this replica
-   * @param isBehindPrunedLog whether a peer claims to have pruned batches that this replica needs
-   * @param arePeersAhead whether peers claim to be seconds ahead on any chain
-   * @param isOwnChainOverdue whether a certified batch of the own chain has long been unexecuted
    */
   public CatchUp(
       SnapshotRestorer restorer,
       SnapshotSchedule schedule,
       PeerSelector peers,
-      PeerDirectory directory,
+      KnownPeers directory,
       BooleanSupplier isMember,
-      BooleanSupplier isBehindPrunedLog,
-      BooleanSupplier arePeersAhead,
-      BooleanSupplier isOwnChainOverdue,
       Ledger ledger) {
     this.restorer = restorer;
     this.schedule = schedule;
     this.peers = peers;
     this.directory = directory;
     this.isMember = isMember;
-    this.isBehindPrunedLog = isBehindPrunedLog;
-    this.arePeersAhead = arePeersAhead;
-    this.isOwnChainOverdue = isOwnChainOverdue;
+
     this.ledger = ledger;
   }
 
@@ -116,7 +106,7 @@ public final class CatchUp {
   public void onTick(SnapshotLocator locator) {
     stalledTickCount = Math.min(stalledTickCount + 1, STALL_TICK_COUNT);
     recoveringFromStall =
-        (recoveringFromStall || isSnapshotNeeded()) && isOwnChainOverdue.getAsBoolean();
+        (recoveringFromStall || isSnapshotNeeded()) && directory.getSnapshot().isOwnChainOverdue();
     if (!isSnapshotNeeded() && !recoveringFromStall) {
       searchTickCount = 0;
       earlyRoundCount = 0;
@@ -128,7 +118,8 @@ public final class CatchUp {
     detectStalledDownload(locator);
     // Either shows that the other regions are reachable again, and have not stalled too.
     boolean isReconnected =
-        (!isSnapshotNeeded() && arePeersAhead.getAsBoolean()) || isBehindPrunedLog.getAsBoolean();
+        (!isSnapshotNeeded() && directory.getSnapshot().arePeersAhead())
+            || directory.getSnapshot().isBehindPrunedLog();
     boolean expectsDownload =
         isReconnected && !isFetchingSnapshot() && earlyRoundCount < MAX_EARLY_ROUND_COUNT;
     earlyRoundCount += expectsDownload ? 1 : 0;
@@ -191,14 +182,15 @@ public final class CatchUp {
 
   /** All replicas then search at once, and their polls would prolong the stall. */
   private boolean isStallExplainedByCpuShortage() {
-    return directory.getEventLoopLagNanos() > 0
+    return directory.getSnapshot().eventLoopLagNanos() > 0
         && isMember.getAsBoolean()
-        && !isBehindPrunedLog.getAsBoolean();
+        && !directory.getSnapshot().isBehindPrunedLog();
   }
 
   private boolean isSnapshotNeeded() {
     return stalledTickCount >= STALL_TICK_COUNT
-        || (stalledTickCount >= PRUNED_LOG_STALL_TICK_COUNT && isBehindPrunedLog.getAsBoolean())
+        || (stalledTickCount >= PRUNED_LOG_STALL_TICK_COUNT
+            && directory.getSnapshot().isBehindPrunedLog())
         || !isMember.getAsBoolean();
   }
 

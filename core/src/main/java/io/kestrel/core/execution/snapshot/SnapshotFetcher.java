@@ -1,10 +1,10 @@
 package io.kestrel.core.execution.snapshot;
 
-import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.sync.message.SnapshotManifest;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
+import io.kestrel.core.sync.request.KnownPeers;
 import io.kestrel.core.sync.request.PeerSelector;
 import io.kestrel.core.sync.request.RequestOutcome;
 import io.kestrel.core.sync.request.SyncClient;
@@ -23,13 +23,13 @@ public final class SnapshotFetcher {
   private final SnapshotArchive archive;
   private final SyncClient client;
   private final PeerSelector peers;
-  private final PeerDirectory directory;
+  private final KnownPeers directory;
   private @Nullable SnapshotDownload download;
   private List<PublicKey> holders = List.of();
   private int requestCount;
 
   public SnapshotFetcher(
-      SnapshotArchive archive, SyncClient client, PeerSelector peers, PeerDirectory directory) {
+      SnapshotArchive archive, SyncClient client, PeerSelector peers, KnownPeers directory) {
     this.archive = archive;
     this.client = client;
     this.peers = peers;

@@ -1,6 +1,5 @@
 package io.kestrel.core.execution.snapshot;
 
-import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.runtime.ReplicaSettings;
@@ -10,6 +9,7 @@ import io.kestrel.core.sync.message.SnapshotOffer;
 import io.kestrel.core.sync.message.SyncMessage;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
+import io.kestrel.core.sync.request.KnownPeers;
 import io.kestrel.core.sync.request.RequestOutcome;
 import io.kestrel.core.sync.request.SyncClient;
 import io.kestrel.core.sync.trust.AdditionFollower;
@@ -60,7 +60,7 @@ public final class SnapshotLocator {
   private final ReplicaSettings settings;
   private final Ledger ledger;
   private final SnapshotSchedule schedule;
-  private final PeerDirectory directory;
+  private final KnownPeers directory;
   private final ProofImporter importer;
   private final SyncClient client;
   private final Network network;
@@ -86,7 +86,7 @@ public final class SnapshotLocator {
       ReplicaSettings settings,
       Ledger ledger,
       SnapshotSchedule schedule,
-      PeerDirectory directory,
+      KnownPeers directory,
       ProofImporter importer,
       SyncClient client,
       Network network,

@@ -3,9 +3,6 @@ package io.kestrel.core.execution.sync;
 import io.kestrel.core.archive.ArchiveContext;
 import io.kestrel.core.archive.ArchiveSync;
 import io.kestrel.core.chain.ChainStore;
-import io.kestrel.core.chain.LeaderLocator;
-import io.kestrel.core.chain.PeerDirectory;
-import io.kestrel.core.exchange.BatchExchange;
 import io.kestrel.core.execution.snapshot.CatchUp;
 import io.kestrel.core.execution.snapshot.SnapshotArchive;
 import io.kestrel.core.execution.snapshot.SnapshotFetcher;
@@ -51,6 +48,7 @@ import io.kestrel.core.sync.message.SyncFrame;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.core.sync.request.BackfillThrottle;
+import io.kestrel.core.sync.request.KnownPeers;
 import io.kestrel.core.sync.request.PeerSelector;
 import io.kestrel.core.sync.request.ResponseQueue;
 import io.kestrel.core.sync.request.SyncClient;
@@ -77,7 +75,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -114,7 +111,7 @@ public final class StateSync implements ExecutionListener {
   private final AdditionCollector additionCollector;
   private final CatchUp catchUp;
   private final BackfillThrottle throttle;
-  private final LongSupplier pacingDelayNanos;
+  private final KnownPeers directory;
   private final EntryBackfill entryBackfill;
   private final ProofBackfill proofBackfill;
   private final FilterBackfill filterBackfill;
@@ -149,11 +146,8 @@ public final class StateSync implements ExecutionListener {
       Ledger ledger,
       ChainStore chains,
       CutExecutor executor,
-      PeerDirectory directory,
-      BatchExchange exchange,
-      LeaderLocator leaderLocator,
-      LongSupplier pacingDelayNanos) {
-    this.pacingDelayNanos = pacingDelayNanos;
+      KnownPeers directory) {
+    this.directory = directory;
     this.genesis = genesis;
     this.ledger = ledger;
     this.chains = chains;
@@ -237,9 +231,6 @@ public final class StateSync implements ExecutionListener {
             selectorFactory.get(),
             directory,
             () -> ledger.findMember(settings.clusterId(), identityKey) != null,
-            exchange::isBehindPrunedLog,
-            exchange::isCatchingUp,
-            executor::isOwnChainOverdue,
             ledger);
     locator =
         new SnapshotLocator(
@@ -271,10 +262,8 @@ public final class StateSync implements ExecutionListener {
         new BackfillSources(
             throttle,
             directory,
-            leaderLocator,
             ledger,
-            chains,
-            executor,
+            executor::getLastProgressNanos,
             scheduler,
             this::continueBackfill);
     entryBackfill =
@@ -474,7 +463,8 @@ public final class StateSync implements ExecutionListener {
 
   private void runTick() {
     archive.pruneExpired();
-    long pacingDelayMillis = TimeUnit.NANOSECONDS.toMillis(pacingDelayNanos.getAsLong());
+    long pacingDelayMillis =
+        TimeUnit.NANOSECONDS.toMillis(directory.getSnapshot().pacingDelayNanos());
     if (throttle.onTick(scheduler.getMonotonicNanos(), pacingDelayMillis)
         && !entryBackfill.isComplete()) {
       diagnostics.recordEvent(

@@ -1,7 +1,6 @@
 package io.kestrel.core.execution.sync;
 
 import io.kestrel.core.archive.ArchiveSync;
-import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.execution.snapshot.SnapshotArchive;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
@@ -17,6 +16,7 @@ import io.kestrel.core.sync.index.RunCertifier;
 import io.kestrel.core.sync.message.SnapshotManifest;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
+import io.kestrel.core.sync.request.KnownPeers;
 import io.kestrel.core.sync.request.ResponseQueue;
 import io.kestrel.core.sync.trust.AdditionCollector;
 import io.kestrel.core.sync.trust.OfferSigner;
@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers sync requests. Proofs of configurations and additions are public. Snapshots and entries
- * go only to replicas in the {@link PeerDirectory}. Used on the replica thread; disk reads run on
+ * go only to replicas in the {@link KnownPeers}. Used on the replica thread; disk reads run on
  * workers.
  */
 final class SyncServer {
@@ -66,7 +66,7 @@ final class SyncServer {
   private final StoredHistory storedHistory;
   private final ArchiveSync archiveSync;
   private final Supplier<IndexCoverage> coverage;
-  private final PeerDirectory directory;
+  private final KnownPeers directory;
   private final ResponseQueue memberResponses;
 
   /** Transfers wait for the blocks of ID runs, so those do not queue behind a backfill. */
@@ -87,7 +87,7 @@ final class SyncServer {
       StoredHistory storedHistory,
       ArchiveSync archiveSync,
       Supplier<IndexCoverage> coverage,
-      PeerDirectory directory,
+      KnownPeers directory,
       long bytesPerSecond,
       Environment environment) {
     this.storage = storage;

@@ -1,14 +1,11 @@
 package io.kestrel.core.sync.history;
 
-import io.kestrel.core.chain.Chain;
-import io.kestrel.core.chain.ChainStore;
-import io.kestrel.core.chain.LeaderLocator;
-import io.kestrel.core.chain.PeerDirectory;
-import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.runtime.TokenBucket;
+import io.kestrel.core.stage.PeerSnapshot;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.core.sync.request.BackfillThrottle;
+import io.kestrel.core.sync.request.KnownPeers;
 import io.kestrel.core.sync.request.PeerSelector;
 import io.kestrel.core.sync.request.RequestOutcome;
 import io.kestrel.core.sync.request.ResponseQueue;
@@ -20,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,35 +39,37 @@ public final class BackfillSources {
   /** Counts the microseconds that the responses take at the throttle's rate. */
   private final TokenBucket budget;
 
-  private final PeerDirectory directory;
-  private final LeaderLocator leaderLocator;
+  private final KnownPeers directory;
+
   private final Ledger ledger;
-  private final ChainStore chains;
-  private final CutExecutor executor;
+
+  private final LongSupplier lastProgressNanos;
   private final Scheduler scheduler;
   private final Runnable onCapacityAvailable;
   private int inFlightCount;
   private long entryReceptionEndNanos = Long.MIN_VALUE;
   private long filterReceptionEndNanos = Long.MIN_VALUE;
 
-  /** {@code onCapacityAvailable} is called when a request has ended and its bytes are paid for. */
+  /**
+   * Creates the sources.
+   *
+   * @param lastProgressNanos when this replica last executed a cut or restored a snapshot
+   * @param onCapacityAvailable called when a request has ended and its bytes are paid for
+   */
   public BackfillSources(
       BackfillThrottle throttle,
-      PeerDirectory directory,
-      LeaderLocator leaderLocator,
+      KnownPeers directory,
       Ledger ledger,
-      ChainStore chains,
-      CutExecutor executor,
+      LongSupplier lastProgressNanos,
       Scheduler scheduler,
       Runnable onCapacityAvailable) {
 
     this.throttle = throttle;
     this.budget = new TokenBucket(scheduler, MICROS_PER_SECOND, ResponseQueue.BURST_NANOS);
     this.directory = directory;
-    this.leaderLocator = leaderLocator;
+
     this.ledger = ledger;
-    this.chains = chains;
-    this.executor = executor;
+    this.lastProgressNanos = lastProgressNanos;
     this.scheduler = scheduler;
     this.onCapacityAvailable = onCapacityAvailable;
   }
@@ -77,7 +77,7 @@ public final class BackfillSources {
   /** Returns whether a request may be sent now. */
   boolean hasCapacity() {
     boolean orderingLags =
-        scheduler.getMonotonicNanos() - executor.getLastProgressNanos() > YIELD_AFTER_NANOS;
+        scheduler.getMonotonicNanos() - lastProgressNanos.getAsLong() > YIELD_AFTER_NANOS;
     return budget.getDelayNanos() <= 0 && !(orderingLags && inFlightCount > 0);
   }
 
@@ -92,9 +92,9 @@ public final class BackfillSources {
 
   /** Divides the segments among the responsive followers, or returns null if there is none. */
   @Nullable SegmentAssignment assignSegments(int segmentEntryCount) {
-    PublicKey leader = leaderLocator.findLeader();
+    PublicKey leader = directory.getSnapshot().leader();
     List<PublicKey> followers =
-        directory.getVoters(chains.getOwnClusterId()).stream()
+        directory.getVoters(directory.getOwnClusterId()).stream()
             .filter(voter -> directory.isResponsive(voter) && !voter.equals(leader))
             .toList();
     return followers.isEmpty()
@@ -116,10 +116,13 @@ public final class BackfillSources {
     if (!hasCapacity()) {
       return null;
     }
-    PublicKey leader = leaderLocator.findLeader();
+    PublicKey leader = directory.getSnapshot().leader();
     List<PublicKey> localPeers = listResponsiveLocalPeers();
 
-    List<PublicKey> leaders = chains.getChains().stream().map(Chain::getExpectedLeader).toList();
+    List<PublicKey> leaders =
+        directory.getSnapshot().chains().stream()
+            .map(PeerSnapshot.ChainSummary::expectedLeader)
+            .toList();
     return peers.selectPeer(
         List.of(
             localPeers.stream().filter(peer -> !peer.equals(leader)).toList(),

@@ -1,6 +1,5 @@
 package io.kestrel.core.sync.index;
 
-import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers;
@@ -9,6 +8,7 @@ import io.kestrel.core.store.RunManifest;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.request.FastestPeerClient;
+import io.kestrel.core.sync.request.KnownPeers;
 import io.kestrel.core.sync.request.SyncClient;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.command.IdRun;
@@ -84,7 +84,7 @@ public final class IdResolver implements TransferIdIndex {
   public IdResolver(
       HistoryIndexer indexer,
       Ledger ledger,
-      PeerDirectory directory,
+      KnownPeers directory,
       SyncClient client,
       Environment environment) {
     this.indexer = indexer;

@@ -1,6 +1,5 @@
 package io.kestrel.core.sync.request;
 
-import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.sync.message.SyncRequest;
@@ -43,7 +42,7 @@ public final class FastestPeerClient {
   private record Rating(long costNanos, long creationNanos, long expiryNanos) {}
 
   private final Ledger ledger;
-  private final PeerDirectory directory;
+  private final KnownPeers directory;
   private final SyncClient client;
   private final Topic topic;
   private final int timeFactor;
@@ -58,7 +57,7 @@ public final class FastestPeerClient {
 
   public FastestPeerClient(
       Ledger ledger,
-      PeerDirectory directory,
+      KnownPeers directory,
       SyncClient client,
       Topic topic,
       Environment environment) {

@@ -1,9 +1,9 @@
 package io.kestrel.core.sync.trust;
 
-import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.sync.message.SyncRequest;
+import io.kestrel.core.sync.request.KnownPeers;
 import io.kestrel.core.sync.request.RequestOutcome;
 import io.kestrel.core.sync.request.SyncClient;
 import io.kestrel.ledger.Ledger;
@@ -38,7 +38,7 @@ public final class AdditionCollector {
 
   private final int ownClusterId;
   private final Ledger ledger;
-  private final PeerDirectory directory;
+  private final KnownPeers directory;
   private final ProofImporter importer;
   private final SyncClient client;
 
@@ -54,7 +54,7 @@ public final class AdditionCollector {
   public AdditionCollector(
       int ownClusterId,
       Ledger ledger,
-      PeerDirectory directory,
+      KnownPeers directory,
       ProofImporter importer,
       SyncClient client) {
     this.ownClusterId = ownClusterId;

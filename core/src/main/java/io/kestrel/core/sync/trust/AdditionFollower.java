@@ -1,10 +1,10 @@
 package io.kestrel.core.sync.trust;
 
-import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.stage.Peer;
 import io.kestrel.core.sync.message.SyncRequest;
+import io.kestrel.core.sync.request.KnownPeers;
 import io.kestrel.core.sync.request.RequestOutcome;
 import io.kestrel.core.sync.request.SyncClient;
 import io.kestrel.ledger.ClusterState;
@@ -38,7 +38,7 @@ public final class AdditionFollower {
   private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final Ledger ledger;
-  private final PeerDirectory directory;
+  private final KnownPeers directory;
   private final ProofImporter importer;
   private final SyncClient client;
   private final BiConsumer<PublicKey, Integer> proofRequester;
@@ -57,7 +57,7 @@ public final class AdditionFollower {
   /** {@code proofRequester} asks a peer for the configuration proofs of a trusted cluster. */
   public AdditionFollower(
       Ledger ledger,
-      PeerDirectory directory,
+      KnownPeers directory,
       ProofImporter importer,
       SyncClient client,
       @Nullable PinnedConfiguration pin,

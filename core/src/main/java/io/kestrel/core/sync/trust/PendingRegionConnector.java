@@ -1,8 +1,8 @@
 package io.kestrel.core.sync.trust;
 
-import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.sync.message.SyncRequest;
+import io.kestrel.core.sync.request.KnownPeers;
 import io.kestrel.core.sync.request.SyncClient;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.ClusterStatus;
@@ -22,11 +22,11 @@ public final class PendingRegionConnector {
   private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final Ledger ledger;
-  private final PeerDirectory directory;
+  private final KnownPeers directory;
   private final SyncClient client;
   private long tickCount;
 
-  public PendingRegionConnector(Ledger ledger, PeerDirectory directory, SyncClient client) {
+  public PendingRegionConnector(Ledger ledger, KnownPeers directory, SyncClient client) {
     this.ledger = ledger;
     this.directory = directory;
     this.client = client;
