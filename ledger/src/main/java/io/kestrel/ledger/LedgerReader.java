@@ -11,6 +11,7 @@ import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.transfer.Request;
+import io.kestrel.protocol.transfer.RequestHeader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -73,8 +74,12 @@ public abstract sealed class LedgerReader permits Ledger, LedgerView {
 
   /** Returns whether the bank has moved since the home generation that {@code request} names. */
   public boolean isVoid(Request request) {
-    Bank bank = getMoveCount() == 0 ? null : findBank(request.getHeader().bankId());
-    return bank != null && request.getHeader().getHomeGeneration() < bank.homeGeneration();
+    return isVoid(request.getHeader());
+  }
+
+  public boolean isVoid(RequestHeader request) {
+    Bank bank = getMoveCount() == 0 ? null : findBank(request.bankId());
+    return bank != null && request.getHomeGeneration() < bank.homeGeneration();
   }
 
   /**

@@ -19,6 +19,7 @@ public final class LedgerView extends LedgerReader {
   private final long membershipVersion;
   private final long moveCount;
   private final boolean hasExpiryBacklog;
+  private final boolean lacksRecoveredPrefix;
 
   LedgerView(Ledger ledger, BankView banks, Map<Integer, Integer> directoryItemCountsByBankId) {
     this.signing = ledger.getSigning();
@@ -30,6 +31,7 @@ public final class LedgerView extends LedgerReader {
     this.membershipVersion = ledger.getMembershipVersion();
     this.moveCount = ledger.getMoveCount();
     this.hasExpiryBacklog = ledger.hasExpiryBacklog();
+    this.lacksRecoveredPrefix = ledger.lacksRecoveredPrefix();
   }
 
   @Override
@@ -80,5 +82,10 @@ public final class LedgerView extends LedgerReader {
   @Override
   public boolean hasExpiryBacklog() {
     return hasExpiryBacklog;
+  }
+
+  /** See {@link Ledger#lacksRecoveredPrefix}. */
+  public boolean lacksRecoveredPrefix() {
+    return lacksRecoveredPrefix;
   }
 }

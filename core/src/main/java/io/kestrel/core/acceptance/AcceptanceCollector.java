@@ -7,7 +7,7 @@ import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.LeaderLocator;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.ViewHolder;
-import io.kestrel.core.merge.CutExecutor;
+import io.kestrel.core.merge.CutDispatcher;
 import io.kestrel.core.merge.MergeRules;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
@@ -41,7 +41,7 @@ public final class AcceptanceCollector implements ChainListener {
 
   private final SigningContext signing;
   private final ChainStore chains;
-  private final CutExecutor executor;
+  private final CutDispatcher dispatcher;
   private final ViewHolder views;
   private final PeerDirectory directory;
   private final LeaderLocator leaderLocator;
@@ -57,14 +57,14 @@ public final class AcceptanceCollector implements ChainListener {
   public AcceptanceCollector(
       SigningContext signing,
       ChainStore chains,
-      CutExecutor executor,
+      CutDispatcher dispatcher,
       ViewHolder views,
       PeerDirectory directory,
       LeaderLocator leaderLocator,
       Environment environment) {
     this.signing = signing;
     this.chains = chains;
-    this.executor = executor;
+    this.dispatcher = dispatcher;
     this.views = views;
     this.directory = directory;
     this.leaderLocator = leaderLocator;
@@ -151,10 +151,10 @@ public final class AcceptanceCollector implements ChainListener {
     for (CutId cut = executed.withHeight(majorityHeight);
         cut.isAfter(executed) && cut.isAfter(committedCut);
         cut = cut.withHeight(cut.height() - 1)) {
-      if (!executor.getProtocol().isCommittedByHeaders(cut) && coversOnlyHeldTransfers(cut)) {
+      if (!dispatcher.getProtocol().isCommittedByHeaders(cut) && coversOnlyHeldTransfers(cut)) {
         committedCut = cut;
         environment.diagnostics().countEvent("cut_committed_by_votes");
-        executor.commitVotedCut(cut);
+        dispatcher.commitVotedCut(cut);
       }
     }
   }
@@ -183,7 +183,7 @@ public final class AcceptanceCollector implements ChainListener {
 
   private long getAcceptedHeight(int clusterId, CutId term) {
     return Math.max(
-        executor.getProtocol().getAcceptedHeight(clusterId, term),
+        dispatcher.getProtocol().getAcceptedHeight(clusterId, term),
         getTally(clusterId).getAcceptedHeight(term));
   }
 

@@ -4,7 +4,7 @@ import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.ViewHolder;
-import io.kestrel.core.merge.CutExecutor;
+import io.kestrel.core.merge.CutDispatcher;
 import io.kestrel.core.merge.MergeRules;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.stage.Refusal;
@@ -38,7 +38,7 @@ public final class WriteAvailability {
   private final long unorderedTimeoutNanos;
   private final ViewHolder views;
   private final ChainStore chains;
-  private final CutExecutor executor;
+  private final CutDispatcher dispatcher;
   private final PeerDirectory directory;
   private final ClusterCoverage clusterCoverage;
   private final LongSupplier quorumDelayNanos;
@@ -47,7 +47,7 @@ public final class WriteAvailability {
   public WriteAvailability(
       ViewHolder views,
       ChainStore chains,
-      CutExecutor executor,
+      CutDispatcher dispatcher,
       PeerDirectory directory,
       ClusterCoverage clusterCoverage,
       LongSupplier quorumDelayNanos,
@@ -58,7 +58,7 @@ public final class WriteAvailability {
     this.quorumDelayNanos = quorumDelayNanos;
     this.views = views;
     this.chains = chains;
-    this.executor = executor;
+    this.dispatcher = dispatcher;
     this.directory = directory;
     this.clusterCoverage = clusterCoverage;
     this.scheduler = scheduler;
@@ -124,7 +124,7 @@ public final class WriteAvailability {
 
   /** Returns the age of the cluster's oldest certified batch that has not executed, or 0. */
   public long getUnorderedNanos() {
-    return executor.getUnexecutedNanos();
+    return dispatcher.getUnexecutedNanos();
   }
 
   /**

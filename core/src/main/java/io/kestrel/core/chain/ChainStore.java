@@ -246,10 +246,12 @@ public final class ChainStore {
 
   /** Returns the payload of a batch above its chain's base, reading the log if it is not cached. */
   public Payload loadPayload(ChainLink link) {
-    if (link.cachedPayload != null) {
-      return ByteReader.decode(link.cachedPayload, Payload::decode);
-    }
-    return readBatch(link).decodePayload();
+    return ByteReader.decode(loadPayloadBytes(link), Payload::decode);
+  }
+
+  /** Returns the encoding of that payload, which nobody may modify. */
+  public byte[] loadPayloadBytes(ChainLink link) {
+    return link.cachedPayload != null ? link.cachedPayload : readBatch(link).getPayloadBytes();
   }
 
   private Batch readBatch(ChainLink link) {

@@ -1,8 +1,8 @@
 package io.kestrel.core.divergence;
 
+import io.kestrel.core.execution.CutExecutor;
 import io.kestrel.core.execution.snapshot.SnapshotFetcher;
 import io.kestrel.core.execution.sync.StateSync;
-import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.EpochKeys;

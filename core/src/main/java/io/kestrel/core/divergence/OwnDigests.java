@@ -1,8 +1,8 @@
 package io.kestrel.core.divergence;
 
+import io.kestrel.core.execution.CutExecutor;
+import io.kestrel.core.execution.ExecutionListener;
 import io.kestrel.core.execution.snapshot.Snapshot;
-import io.kestrel.core.merge.CutExecutor;
-import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.message.SnapshotManifest;

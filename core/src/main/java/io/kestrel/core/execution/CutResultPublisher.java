@@ -1,12 +1,11 @@
 package io.kestrel.core.execution;
 
-import io.kestrel.core.merge.CutExecutor;
-import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.stage.CutResult;
 import io.kestrel.core.stage.CutResultReceiver;
 import io.kestrel.core.stage.HistoryStatus;
 import io.kestrel.core.stage.IndexCoverage;
 import io.kestrel.core.stage.OrderingView;
+import io.kestrel.core.stage.StagePort;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.Payload;
 import java.util.ArrayList;
@@ -22,7 +21,7 @@ public final class CutResultPublisher implements ExecutionListener {
   private final CutExecutor executor;
   private final Supplier<IndexCoverage> coverage;
   private final Supplier<HistoryStatus> history;
-  private final CutResultReceiver receiver;
+  private final StagePort<CutResultReceiver> ordering;
   private final List<CutResult.ExecutedBatch> batches = new ArrayList<>();
   private @Nullable OrderingView lastView;
 
@@ -30,11 +29,11 @@ public final class CutResultPublisher implements ExecutionListener {
       CutExecutor executor,
       Supplier<IndexCoverage> coverage,
       Supplier<HistoryStatus> history,
-      CutResultReceiver receiver) {
+      StagePort<CutResultReceiver> ordering) {
     this.executor = executor;
     this.coverage = coverage;
     this.history = history;
-    this.receiver = receiver;
+    this.ordering = ordering;
   }
 
   @Override
@@ -66,14 +65,14 @@ public final class CutResultPublisher implements ExecutionListener {
    * periodically, between cuts.
    */
   public void refreshView() {
-    if (lastView == null) {
+    if (lastView == null || ordering.isFull()) {
       return;
     }
     OrderingView view =
         new OrderingView(lastView.ledger(), lastView.point(), coverage.get(), history.get());
     if (!view.equals(lastView)) {
       lastView = view;
-      receiver.onViewRefreshed(view);
+      ordering.send(receiver -> receiver.onViewRefreshed(view));
     }
   }
 
@@ -87,6 +86,6 @@ public final class CutResultPublisher implements ExecutionListener {
 
   private void publishResult(CutResult result) {
     lastView = result.view();
-    receiver.onCutResult(result);
+    ordering.send(receiver -> receiver.onCutResult(result));
   }
 }

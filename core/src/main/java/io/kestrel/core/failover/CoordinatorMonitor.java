@@ -1,13 +1,12 @@
 package io.kestrel.core.failover;
 
 import io.kestrel.consensus.TimeoutEstimator;
-import io.kestrel.core.admission.WriteAvailability;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.command.ControlRecordPool;
-import io.kestrel.core.merge.CutExecutor;
+import io.kestrel.core.merge.CutDispatcher;
 import io.kestrel.core.merge.MergeRules;
 import io.kestrel.core.proposal.BatchPacer;
 import io.kestrel.core.runtime.Environment;
@@ -66,9 +65,9 @@ public final class CoordinatorMonitor implements ChainListener {
   private final SigningContext signing;
   private final PublicKey identityKey;
   private final ChainStore chains;
-  private final CutExecutor executor;
+  private final CutDispatcher dispatcher;
   private final ViewHolder views;
-  private final WriteAvailability availability;
+
   private final ControlRecordPool controlRecords;
   private final EpochKeys epochKeys;
   private final TimeoutEstimator estimator;
@@ -107,9 +106,8 @@ public final class CoordinatorMonitor implements ChainListener {
       SigningContext signing,
       PublicKey identityKey,
       ChainStore chains,
-      CutExecutor executor,
+      CutDispatcher dispatcher,
       ViewHolder views,
-      WriteAvailability availability,
       ControlRecordPool controlRecords,
       EpochKeys epochKeys,
       BatchPacer pacer,
@@ -119,9 +117,9 @@ public final class CoordinatorMonitor implements ChainListener {
     this.signing = signing;
     this.identityKey = identityKey;
     this.chains = chains;
-    this.executor = executor;
+    this.dispatcher = dispatcher;
     this.views = views;
-    this.availability = availability;
+
     this.controlRecords = controlRecords;
     this.epochKeys = epochKeys;
     this.estimator =
@@ -198,14 +196,14 @@ public final class CoordinatorMonitor implements ChainListener {
     Chain chain = chains.findOwnChain();
     Topology topology = views.getLedger().getTopology();
     long nowNanos = scheduler.getMonotonicNanos();
-    long orderedHeight = views.getExecutedHeight(chains.getOwnClusterId());
+    long orderedHeight = dispatcher.getCommittedHeight(chains.getOwnClusterId());
     if (orderedHeight != lastOrderedHeight) {
       lastOrderedHeight = orderedHeight;
       lastOrderedNanos = nowNanos;
       termMetTimeout |= lastUnorderedNanos < estimator.getTimeoutNanos();
       estimator.recordProgress(lastUnorderedNanos);
     }
-    lastUnorderedNanos = availability.getUnorderedNanos();
+    lastUnorderedNanos = dispatcher.getUncommittedNanos();
     if (chain == null) {
       return;
     }
@@ -280,13 +278,9 @@ public final class CoordinatorMonitor implements ChainListener {
   /** Returns the term that this replica wants, which is {@code currentTerm} while all is well. */
   private long selectTerm(Topology topology, long currentTerm, long nowNanos) {
     int clusterCount = topology.clusterIds().size();
-    boolean termStarted = views.getExecutedCut().term() == currentTerm;
+    boolean termStarted = dispatcher.getCommittedCut().term() == currentTerm;
     long timeoutNanos = estimator.getTimeoutNanos();
-    long ageNanos = availability.getUnorderedNanos();
-    if (executor.isPaused()) {
-      // This replica's disk delays the execution, not the coordinator.
-      timeoutStartNanos = nowNanos - timeoutNanos / 2;
-    }
+    long ageNanos = dispatcher.getUncommittedNanos();
     if (ageNanos > timeoutNanos
         && !hasMajority(
             clusterId -> isHeard(clusterId, ageNanos / 2) && importsUnorderedBatch(clusterId))) {

@@ -1,7 +1,7 @@
 package io.kestrel.core.merge;
 
 import io.kestrel.core.chain.ChainStore;
-import io.kestrel.ledger.Ledger;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CutId;
@@ -13,20 +13,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Orders the chains by the coordinator's batches that a majority of clusters has accepted. */
 public final class CutMerge implements MergeProtocol {
-  private final CutExecutor executor;
-  private final Ledger ledger;
+  private final CutDispatcher dispatcher;
+  private final ViewHolder views;
   private final ImportRules importRules;
   private final TermRequestAge requestAge;
   private final MergePlanner planner;
   private final CommitTracker commitTracker;
   private @Nullable CutId votedCut;
 
-  public CutMerge(ChainStore chains, CutExecutor executor, Ledger ledger) {
-    this.executor = executor;
-    this.ledger = ledger;
+  public CutMerge(ChainStore chains, CutDispatcher dispatcher, ViewHolder views) {
+    this.dispatcher = dispatcher;
+    this.views = views;
     this.importRules = new ImportRules(chains);
-    this.requestAge = new TermRequestAge(chains, ledger);
-    this.planner = new MergePlanner(chains, importRules, executor, ledger, requestAge);
+    this.requestAge = new TermRequestAge(chains, views);
+    this.planner = new MergePlanner(chains, importRules, dispatcher, views, requestAge);
     this.commitTracker = new CommitTracker(chains);
   }
 
@@ -65,7 +65,7 @@ public final class CutMerge implements MergeProtocol {
         MergeRules.computeFields(
             parent,
             topology,
-            executor.getNetworkEpochStart(),
+            views.getNetworkEpochStart(),
             importRules.getImportedHeaders(header.imports()),
             complainedTerm,
             requestAge.mayBeExpired(parent)
@@ -99,7 +99,7 @@ public final class CutMerge implements MergeProtocol {
 
   @Override
   public boolean isCommittedByHeaders(CutId cut) {
-    return commitTracker.findMajorityHeight(ledger.getTopology(), cut) >= cut.height();
+    return commitTracker.findMajorityHeight(views.getLedger().getTopology(), cut) >= cut.height();
   }
 
   @Override

@@ -2,7 +2,7 @@ package io.kestrel.core.merge;
 
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
-import io.kestrel.ledger.Ledger;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.batch.CutId;
@@ -33,26 +33,26 @@ final class MergePlanner {
 
   private final ChainStore chains;
   private final ImportRules importRules;
-  private final CutExecutor executor;
-  private final Ledger ledger;
+  private final CutDispatcher dispatcher;
+  private final ViewHolder views;
   private final TermRequestAge requestAge;
 
   MergePlanner(
       ChainStore chains,
       ImportRules importRules,
-      CutExecutor executor,
-      Ledger ledger,
+      CutDispatcher dispatcher,
+      ViewHolder views,
       TermRequestAge requestAge) {
     this.requestAge = requestAge;
     this.chains = chains;
     this.importRules = importRules;
-    this.executor = executor;
-    this.ledger = ledger;
+    this.dispatcher = dispatcher;
+    this.views = views;
   }
 
   /** Returns null while the own chain is in a network epoch that this replica has not reached. */
   @Nullable MergePlan createPlan(BatchHeader parent, long complainedTerm, boolean importAll) {
-    Topology topology = ledger.getTopology();
+    Topology topology = views.getLedger().getTopology();
     if (parent.merge().networkEpoch() > topology.networkEpoch()
         || !topology.clusterIds().contains(parent.clusterId())
         || !importRules.holdsImports(parent, topology)) {
@@ -63,7 +63,7 @@ final class MergePlanner {
     int coordinatorId = MergeRules.getCoordinatorId(topology, merge.term());
     if (coordinatorId == parent.clusterId()
         || changesTerm(parent.merge(), merge)
-        || (importAll && chains.getChains().stream().noneMatch(executor::isReturning))) {
+        || (importAll && chains.getChains().stream().noneMatch(dispatcher::isReturning))) {
       return full;
     }
     return createPlan(
@@ -72,7 +72,7 @@ final class MergePlanner {
         complainedTerm,
         clusterId ->
             clusterId == coordinatorId
-                || (importAll && !executor.isReturning(chains.getChain(clusterId))));
+                || (importAll && !dispatcher.isReturning(chains.getChain(clusterId))));
   }
 
   private MergePlan createPlan(
@@ -84,13 +84,13 @@ final class MergePlanner {
       if (clusterId != parent.clusterId()) {
         Chain chain = chains.getChain(clusterId);
         long height =
-            Math.max(parent.imports().getHeight(clusterId), executor.getExecutedHeight(clusterId));
+            Math.max(parent.imports().getHeight(clusterId), views.getExecutedHeight(clusterId));
         if (isImported.test(clusterId)) {
           long importableHeight = importRules.findImportableHeight(chain, height, topology);
           height =
               parent.isCut() ? limitBacklog(chain, height, importableHeight) : importableHeight;
           leavesBacklog |= height < importableHeight;
-        } else if (!executor.isReturning(chain)) {
+        } else if (!dispatcher.isReturning(chain)) {
           full = false;
         }
         heights.put(clusterId, height);
@@ -101,7 +101,7 @@ final class MergePlanner {
         MergeRules.computeFields(
             parent,
             topology,
-            executor.getNetworkEpochStart(),
+            views.getNetworkEpochStart(),
             importRules.getImportedHeaders(imports),
             complainedTerm,
             requestAge.isExpired(parent));
@@ -114,7 +114,7 @@ final class MergePlanner {
 
   /** Lowers {@code maxHeight} for a returning chain, so that no cut waits for its whole backlog. */
   private long limitBacklog(Chain chain, long importedHeight, long maxHeight) {
-    if (!executor.isReturning(chain)) {
+    if (!dispatcher.isReturning(chain)) {
       return maxHeight;
     }
     long height = importedHeight;
@@ -141,14 +141,14 @@ final class MergePlanner {
       BatchHeader parent, ChainHeights imports, MergeFields merge, Topology topology) {
     CutId cut = merge.acceptedCut();
     CutId previousCut = parent.merge().acceptedCut();
-    if (cut.equals(previousCut) || !cut.isAfter(executor.getExecutedCut())) {
+    if (cut.equals(previousCut) || !cut.isAfter(dispatcher.getCommittedCut())) {
       return false;
     }
     BatchHeader cutHeader = cut.clusterId() == parent.clusterId() ? null : getHeader(cut);
     BatchHeader previousHeader =
-        previousCut.isAfter(executor.getExecutedCut()) ? getHeader(previousCut) : null;
+        previousCut.isAfter(dispatcher.getCommittedCut()) ? getHeader(previousCut) : null;
     for (int clusterId : topology.clusterIds()) {
-      long orderedHeight = executor.getExecutedHeight(clusterId);
+      long orderedHeight = dispatcher.getCommittedHeight(clusterId);
       if (previousHeader != null) {
         orderedHeight = Math.max(orderedHeight, previousHeader.getCoveredHeight(clusterId));
       }

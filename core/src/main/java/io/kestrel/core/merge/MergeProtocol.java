@@ -1,7 +1,7 @@
 package io.kestrel.core.merge;
 
 import io.kestrel.core.chain.ChainStore;
-import io.kestrel.ledger.Ledger;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.CutId;
@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * baselines in {@code testkit}; see journal/cuts-instead-of-rounds.md.
  */
 public interface MergeProtocol {
-  /** Creates the protocol of one replica. It must not call {@code executor} before it returns. */
+  /** Creates the protocol of one replica. It must not call {@code dispatcher} before it returns. */
   interface Factory {
-    MergeProtocol createProtocol(ChainStore chains, CutExecutor executor, Ledger ledger);
+    MergeProtocol createProtocol(ChainStore chains, CutDispatcher dispatcher, ViewHolder views);
   }
 
   /** Returns whether one cluster's batches are the cuts, which the other clusters accept. */

@@ -1,7 +1,7 @@
 package io.kestrel.core.merge;
 
 import io.kestrel.core.chain.ChainStore;
-import io.kestrel.ledger.Ledger;
+import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.protocol.batch.BatchHeader;
 
 /**
@@ -17,7 +17,7 @@ final class TermRequestAge {
   private static final long LIFETIME_BATCH_COUNT = 20;
 
   private final ChainStore chains;
-  private final Ledger ledger;
+  private final ViewHolder views;
   private long lastHeight = -1;
   private long requestedTerm;
 
@@ -29,9 +29,9 @@ final class TermRequestAge {
   /** Whether this replica has also seen that header's parent. */
   private boolean isStartKnown;
 
-  TermRequestAge(ChainStore chains, Ledger ledger) {
+  TermRequestAge(ChainStore chains, ViewHolder views) {
     this.chains = chains;
-    this.ledger = ledger;
+    this.views = views;
   }
 
   void recordHeader(BatchHeader header) {
@@ -50,7 +50,9 @@ final class TermRequestAge {
 
   /** Returns whether a leader drops the request of {@code parent}. */
   boolean isExpired(BatchHeader parent) {
-    return ledger.getRules().expiresTermRequests() && isOpen(parent) && hasLifetimeEnded(parent);
+    return views.getLedger().getRules().expiresTermRequests()
+        && isOpen(parent)
+        && hasLifetimeEnded(parent);
   }
 
   /** Returns whether a correct leader may do so, which knows at most as early a start. */

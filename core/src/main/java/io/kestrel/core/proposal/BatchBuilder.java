@@ -9,7 +9,7 @@ import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.command.ComplaintTally;
 import io.kestrel.core.command.ControlMessage;
 import io.kestrel.core.command.ControlRecordPool;
-import io.kestrel.core.merge.CutExecutor;
+import io.kestrel.core.merge.CutDispatcher;
 import io.kestrel.core.merge.ImportRules;
 import io.kestrel.core.merge.MergePlan;
 import io.kestrel.core.merge.MergeProtocol;
@@ -53,7 +53,7 @@ public final class BatchBuilder {
   private static final long ISOLATED_HEARTBEAT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   private final ChainStore chains;
-  private final CutExecutor executor;
+  private final CutDispatcher dispatcher;
   private final ViewHolder views;
   private final RequestPool requests;
   private final ControlRecordPool controlRecords;
@@ -81,7 +81,7 @@ public final class BatchBuilder {
 
   public BatchBuilder(
       ChainStore chains,
-      CutExecutor executor,
+      CutDispatcher dispatcher,
       ViewHolder views,
       BatchPacer pacer,
       AcceptanceGate acceptanceGate,
@@ -93,7 +93,7 @@ public final class BatchBuilder {
       ReplicaSettings settings,
       Environment environment) {
     this.chains = chains;
-    this.executor = executor;
+    this.dispatcher = dispatcher;
     this.views = views;
     this.requests = requests;
     this.controlRecords = controlRecords;
@@ -104,7 +104,7 @@ public final class BatchBuilder {
     this.scheduler = environment.scheduler();
     this.diagnostics = environment.diagnostics();
     this.importRules = new ImportRules(chains);
-    this.protocol = executor.getProtocol();
+    this.protocol = dispatcher.getProtocol();
     this.pacer = pacer;
     this.acceptanceGate = acceptanceGate;
     this.lastBuildNanos = scheduler.getMonotonicNanos() - settings.heartbeatIntervalNanos();
@@ -159,8 +159,8 @@ public final class BatchBuilder {
       return heartbeatNanos * 9 / 10;
     }
     // The other clusters complain only once this one's imports show that a majority is connected.
-    if (executor.isOwnChainOverdue()
-        && executor.getUnexecutedNanos() < settings.orderingTimeoutNanos()) {
+    if (dispatcher.isOwnChainOverdue()
+        && dispatcher.getUncommittedNanos() < settings.orderingTimeoutNanos()) {
       return getFullImportIntervalNanos();
     }
     return plan.merge().acceptedCut().equals(chain.getTip().header().merge().acceptedCut())
@@ -173,7 +173,7 @@ public final class BatchBuilder {
     return readBarriers.isDue(chain)
         || (views.getLedger().hasExpiryBacklog()
             && chains.isCoordinating()
-            && !executor.isOwnChainOverdue());
+            && !dispatcher.isOwnChainOverdue());
   }
 
   /** Returns the child of the tip, or null if it cannot be built yet. */
@@ -311,7 +311,7 @@ public final class BatchBuilder {
   public boolean isProgressExpected(Chain chain) {
     // A returning region's votes wait behind its backlog, whoever leads.
     return !isIsolated(chain)
-        && !(executor.isOwnChainOverdue() && chains.isOwnRegionReturning())
+        && !(dispatcher.isOwnChainOverdue() && chains.isOwnRegionReturning())
         && !isBlocked(chain)
         && views.getLedger().getTopology().clusterIds().contains(chain.getClusterId());
   }

@@ -6,7 +6,7 @@ import io.kestrel.core.chain.ClusterClock;
 import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.command.ComplaintTally;
 import io.kestrel.core.command.ControlRecordPool;
-import io.kestrel.core.merge.CutExecutor;
+import io.kestrel.core.merge.CutDispatcher;
 import io.kestrel.core.merge.ImportRules;
 import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.verification.RequestAttestations;
@@ -38,7 +38,7 @@ public final class ProposalValidator {
   private final SigningContext signing;
   private final PublicKey identityKey;
   private final ImportRules importRules;
-  private final CutExecutor executor;
+  private final CutDispatcher dispatcher;
   private final ViewHolder views;
   private final RequestPool requests;
   private final ControlRecordPool controlRecords;
@@ -56,7 +56,7 @@ public final class ProposalValidator {
       BatchRateLimit rateLimit,
       AcceptanceGate acceptanceGate,
       ImportRules importRules,
-      CutExecutor executor,
+      CutDispatcher dispatcher,
       ViewHolder views,
       RequestPool requests,
       ControlRecordPool controlRecords,
@@ -69,7 +69,7 @@ public final class ProposalValidator {
     this.rateLimit = rateLimit;
     this.acceptanceGate = acceptanceGate;
     this.importRules = importRules;
-    this.executor = executor;
+    this.dispatcher = dispatcher;
     this.views = views;
     this.requests = requests;
     this.controlRecords = controlRecords;
@@ -217,7 +217,7 @@ public final class ProposalValidator {
                 || networkEpoch == executedNetworkEpoch),
         "the cluster cannot enter networkEpoch=%d",
         networkEpoch);
-    executor.getProtocol().verifyHeader(header, parent, topology, complainedTerm);
+    dispatcher.getProtocol().verifyHeader(header, parent, topology, complainedTerm);
     List<Hash> importHashes = payload.importHashes();
     require(
         importHashes.equals(importRules.listImportHashes(parent, header.imports(), header.merge())),
@@ -225,7 +225,7 @@ public final class ProposalValidator {
         header.imports());
     require(
         payload.requests().isEmpty()
-            || !executor.getProtocol().hasCoordinator()
+            || !dispatcher.getProtocol().hasCoordinator()
             || importRules.importsCurrentDay(
                 header.clusterId(), header.timestampMillis(), header.imports()),
         "it holds requests, but no majority of imports=%s has reached the day of"

@@ -10,7 +10,6 @@ import io.kestrel.core.replica.MessageDispatcher.Senders;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.GatedNetwork;
 import io.kestrel.core.runtime.Topic;
-import io.kestrel.core.stage.CutResultReceiver;
 import io.kestrel.core.stage.PeerControl;
 import io.kestrel.core.stage.PeerSnapshot;
 import io.kestrel.core.stage.StageId;
@@ -39,6 +38,7 @@ final class ExecutionStage {
       ReplicaContext context, Environment environment, ReplicatedState state, Runnable onDiverged) {
 
     this.state = state;
+    state.executor.addPauseCondition(context.storage()::hasWriteBacklog);
     this.scheduler = environment.scheduler();
     StageLinks links = context.links();
     peerControl =
@@ -60,8 +60,8 @@ final class ExecutionStage {
             environment,
             context.storage(),
             state.ledger,
-            state.chains,
             state.executor,
+            state.pipeline.chainControl,
             peers);
     divergence =
         new DivergenceMonitor(
@@ -79,32 +79,33 @@ final class ExecutionStage {
             });
   }
 
-  /** Creates the parts of ordering that serve this stage, and returns the one to start. */
-  PeerPublisher connectOrdering(OrderingStage ordering, GatedNetwork network) {
+  /** Binds this stage's ports, adds its routes, and returns the part that ordering must start. */
+  PeerPublisher connect(
+      MessageDispatcher dispatcher, OrderingStage ordering, GatedNetwork network) {
     LocalAgreement agreement = ordering.ownChain.agreement;
-    PeerPublisher publisher =
+    PeerPublisher peerPublisher =
         new PeerPublisher(
             state.chains,
             state.directory,
             ordering.exchange,
             agreement::findLeader,
             ordering.ownChain.pacer,
-            state.executor::isOwnChainOverdue,
+            state.dispatcher::isExecutionOverdue,
             peerSnapshots);
-    state.chains.addListener(publisher);
-    peerControl.bind(new PeerControlAdapter(state.directory, publisher, agreement, network));
-    return publisher;
-  }
-
-  /** Binds this stage's ports, and adds its routes. */
-  void connect(MessageDispatcher dispatcher, CutResultReceiver ordering) {
-    CutResultPublisher publisher =
-        new CutResultPublisher(
-            state.executor, sync::getIndexCoverage, sync::getHistoryStatus, ordering);
+    state.chains.addListener(peerPublisher);
+    peerControl.bind(new PeerControlAdapter(state.directory, peerPublisher, agreement, network));
 
     state.executor.addListener(sync);
-    state.executor.addListener(publisher);
-    scheduler.schedulePeriodically(Scheduler.TICK_NANOS, publisher::refreshView);
+    CutResultPublisher resultPublisher =
+        state.pipeline.connectResults(
+            sync::getIndexCoverage,
+            sync::getHistoryStatus,
+            result -> {
+              ordering.onCutResult(result);
+              peerPublisher.publishChangedPeers();
+            });
+    scheduler.schedulePeriodically(Scheduler.TICK_NANOS, resultPublisher::refreshView);
+
     dispatcher.addRoute(
         StageId.EXECUTION, Topic.STATE_REPORTS, Senders.KNOWN_PEERS, divergence::onMessage);
     for (Topic topic : List.of(Topic.SYNC, Topic.BULK_SYNC)) {
@@ -116,9 +117,11 @@ final class ExecutionStage {
     }
     dispatcher.addConnectionHandler(StageId.EXECUTION, sync::onPeerConnected);
     dispatcher.addDisconnectionHandler(StageId.EXECUTION, sync::onPeerDisconnected);
+    return peerPublisher;
   }
 
   void start() {
+    state.executor.start();
     sync.start();
     divergence.start();
   }

@@ -6,9 +6,11 @@ import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.LogRecord;
 import io.kestrel.core.chain.ReplicaLog;
 import io.kestrel.core.execution.snapshot.Snapshot;
-import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.merge.CutMerge;
 import io.kestrel.core.stage.ExecutionPoint;
+import io.kestrel.core.stage.HistoryStatus;
+import io.kestrel.core.stage.IndexCoverage;
+import io.kestrel.core.stage.StageLinks;
 import io.kestrel.core.store.ConfigurationProofStore;
 import io.kestrel.core.store.WriteAheadLog;
 import io.kestrel.ledger.EntrySink;
@@ -41,7 +43,7 @@ public final class OfflineExecution {
 
   private final ReplicaLog log;
   private final ChainStore chains;
-  private final CutExecutor executor;
+  private final CutPipeline pipeline;
 
   /**
    * Executes the cuts that the log proves committed, and passes their entries to {@code entries}.
@@ -57,21 +59,34 @@ public final class OfflineExecution {
       ConfigurationProofStore proofs,
       EntrySink entries) {
     StoppedRuntime runtime = new StoppedRuntime();
-    log = new ReplicaLog(new ReadOnlyLog(logScanner, new HashMap<>()));
-    chains = new ChainStore(NO_CLUSTER_ID, log, runtime);
     Ledger ledger = new Ledger(genesis, scheme, entries);
-    executor =
-        new CutExecutor(
-            genesis.getNetworkId(), chains, ledger, CutMerge::new, proofs, runtime, runtime);
-    chains.addListener(executor);
+    pipeline =
+        new CutPipeline(
+            genesis,
+            NO_CLUSTER_ID,
+            CutMerge::new,
+            new ReadOnlyLog(logScanner, new HashMap<>()),
+            ledger,
+            proofs,
+            new StageLinks(),
+            runtime,
+            runtime,
+            runtime);
+    log = pipeline.log;
+    chains = pipeline.chains;
+    var _ =
+        pipeline.connectResults(
+            () -> IndexCoverage.createUniform(NO_CLUSTER_ID, /* isComplete= */ false),
+            () -> HistoryStatus.UNKNOWN,
+            _ -> {});
     if (snapshot == null) {
-      executor.restore(
+      pipeline.executor.restore(
           ExecutionPoint.createInitial(genesis.getNetworkId(), genesis.getConfigurations()));
     } else {
       ledger.restore(snapshot.ledgerState());
-      executor.restore(snapshot.point());
+      pipeline.executor.restore(snapshot.point());
     }
-    ReplicatedState.replayLog(log, chains, executor, runtime);
+    pipeline.replayLog();
   }
 
   /** Returns the subject of the last commit vote in a log, or null. */
@@ -100,7 +115,7 @@ public final class OfflineExecution {
         && chain.isExtendedBy(proposal.getHeader())
         && isDecided.test(chain.getConfiguration())) {
       chains.append(CertifiedBatch.create(null, proposal));
-      executor.executeAll();
+      pipeline.executeAll();
     }
   }
 
@@ -120,13 +135,16 @@ public final class OfflineExecution {
   /** Continues up to the newest accepted cut, which may never have committed. */
   public void executeAcceptedCuts() {
     for (Chain chain : chains.getChains()) {
-      executor.getProtocol().recordCommitted(chain.getTip().header().merge().acceptedCut());
+      pipeline
+          .dispatcher
+          .getProtocol()
+          .recordCommitted(chain.getTip().header().merge().acceptedCut());
     }
-    executor.executeAll();
+    pipeline.executeAll();
   }
 
   public CutId getExecutedCut() {
-    return executor.getExecutedCut();
+    return pipeline.executor.getExecutedCut();
   }
 
   /** Returns the newest cut that a chain has accepted, even if the log lacks its batches. */

@@ -107,7 +107,7 @@ final class Ordering {
         new WriteAvailability(
             views,
             chains,
-            state.executor,
+            state.dispatcher,
             directory,
             clusterCoverage,
             this::getQuorumDelayNanos,
@@ -158,7 +158,7 @@ final class Ordering {
     agreement = createAgreement(exchange);
     acceptanceCollector =
         new AcceptanceCollector(
-            signing, chains, state.executor, views, directory, this::findLeader, environment);
+            signing, chains, state.dispatcher, views, directory, this::findLeader, environment);
     acceptanceVoter = createAcceptanceVoter(exchange);
     readBarriers.setChangeListener(agreement::scheduleStep);
     readiness.setChangeListener(agreement::scheduleStep);
@@ -168,9 +168,8 @@ final class Ordering {
             signing,
             directory.getIdentityKey(),
             chains,
-            state.executor,
+            state.dispatcher,
             views,
-            availability,
             controlRecords,
             epochKeys,
             pacer,
@@ -201,7 +200,7 @@ final class Ordering {
   }
 
   void start() {
-    boolean hasCoordinator = state.executor.getProtocol().hasCoordinator();
+    boolean hasCoordinator = state.dispatcher.getProtocol().hasCoordinator();
     if (hasCoordinator) {
       acceptanceGate.start();
     }
@@ -243,7 +242,7 @@ final class Ordering {
     BatchBuilder builder =
         new BatchBuilder(
             state.chains,
-            state.executor,
+            state.dispatcher,
             state.views,
             pacer,
             acceptanceGate,
@@ -263,7 +262,7 @@ final class Ordering {
             new BatchRateLimit(pacer, environment.scheduler()),
             acceptanceGate,
             new ImportRules(state.chains),
-            state.executor,
+            state.dispatcher,
             state.views,
             requests,
             controlRecords,

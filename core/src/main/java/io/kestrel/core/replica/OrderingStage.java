@@ -15,8 +15,6 @@ import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.stage.CutResult;
-import io.kestrel.core.stage.CutResultReceiver;
-import io.kestrel.core.stage.OrderingView;
 import io.kestrel.core.stage.StageId;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.batch.EncodedCommand;
@@ -25,7 +23,7 @@ import io.kestrel.protocol.crypto.SigningContext;
 import java.util.function.BiConsumer;
 
 /** Constructs and connects the parts of {@link StageId#ORDERING}. */
-final class OrderingStage implements CutResultReceiver {
+final class OrderingStage {
   final BatchExchange exchange;
   final MembershipAgent membership;
   final Ordering ownChain;
@@ -158,10 +156,8 @@ final class OrderingStage implements CutResultReceiver {
     health.start();
   }
 
-  /** Replaces the view, and then updates everything that is derived from it, within one task. */
-  @Override
-  public void onCutResult(CutResult result) {
-    state.views.applyResult(result);
+  /** Updates everything that is derived from the view, in the task that has replaced it. */
+  void onCutResult(CutResult result) {
     switch (result) {
       case CutResult.Executed executed -> {
         ownChain.onCutExecuted(executed);
@@ -175,11 +171,6 @@ final class OrderingStage implements CutResultReceiver {
         membership.onRestored();
       }
     }
-  }
-
-  @Override
-  public void onViewRefreshed(OrderingView view) {
-    state.views.refreshView(view);
   }
 
   boolean isReadyToVote() {

@@ -10,11 +10,11 @@ import io.kestrel.core.chain.ReplicaLog;
 import io.kestrel.core.divergence.DivergenceStatus;
 import io.kestrel.core.divergence.Repair;
 import io.kestrel.core.exchange.BatchExchange;
+import io.kestrel.core.execution.ExecutionListener;
 import io.kestrel.core.execution.sync.StateSync;
 import io.kestrel.core.execution.sync.SyncStatus;
 import io.kestrel.core.health.HostProbe;
 import io.kestrel.core.health.SampleWindow;
-import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.merge.MergeProtocol;
 import io.kestrel.core.merge.MergeRules;
 import io.kestrel.core.proposal.OrderingStatus;
@@ -69,6 +69,7 @@ public final class Replica {
   private final ExecutionStage execution;
   private final ApiStage api;
   private final Environment executionEnvironment;
+
   private final PeerPublisher peerPublisher;
   private final DrainController drain;
   private final MessageDispatcher dispatcher;
@@ -99,13 +100,7 @@ public final class Replica {
     ReplicaContext context =
         new ReplicaContext(genesis, identityKey, signing, settings, storage, links);
     state =
-        new ReplicatedState(
-            genesis,
-            clusterId,
-            scheme.derivePublicKey(identityKey),
-            mergeProtocol,
-            storage,
-            environment);
+        new ReplicatedState(context, mergeProtocol, environment, executionEnvironment.scheduler());
     BatchExchange exchange =
         new BatchExchange(
             settings.wideAreaPayloads(),
@@ -141,8 +136,7 @@ public final class Replica {
     ordering.connect(dispatcher);
     // The API's submissions must reach ordering after the results of all cuts that the API has
     // seen.
-    execution.connect(dispatcher, ordering);
-    peerPublisher = execution.connectOrdering(ordering, network);
+    peerPublisher = execution.connect(dispatcher, ordering, network);
     api.connect(dispatcher);
   }
 
@@ -192,10 +186,11 @@ public final class Replica {
   public void start() {
     environment.network().start(dispatcher);
     execution.sync.restoreNewestSnapshot();
-    state.replayLog(environment.diagnostics());
+    state.pipeline.replayLog();
     ordering.start();
     peerPublisher.start(environment.scheduler());
     links.deliverPending();
+
     execution.start();
     api.start();
     drain.start();
@@ -255,7 +250,7 @@ public final class Replica {
               chain.getClusterId(),
               chain.getConfiguration().epoch(),
               chain.getHeight(),
-              state.executor.getExecutedHeight(chain.getClusterId())));
+              state.views.getExecutedHeight(chain.getClusterId())));
     }
     Topology topology = state.ledger.getTopology();
     return new ReplicaStatus(

@@ -32,6 +32,11 @@ public record ExecutionPoint(
     DayHistory dayHistory,
     long networkTimeMillis,
     ClockLeads clockLeads) {
+  /** The point without chains. No replica can continue from it. */
+  public static final ExecutionPoint EMPTY =
+      new ExecutionPoint(
+          CutId.GENESIS, CutId.GENESIS, List.of(), TermHistory.EMPTY, DayHistory.EMPTY);
+
   /** Creates a point without a network time. */
   public ExecutionPoint(
       CutId cut,

@@ -76,6 +76,13 @@ public final class StagePort<T> {
         target -> call.accept(target, reply -> senderInbox.execute(() -> onReply.accept(reply))));
   }
 
+  /**
+   * Runs {@code call} on the receiving stage, and {@code onDone} here once that reports its end.
+   */
+  public void call(BiConsumer<? super T, Runnable> call, Runnable onDone) {
+    send(target -> call.accept(target, () -> senderInbox.execute(onDone)));
+  }
+
   /** Runs {@code onDelivered} on the sending stage once all earlier messages have run. */
   public void awaitDelivery(Runnable onDelivered) {
     receiverInbox.execute(() -> senderInbox.execute(onDelivered));

@@ -31,7 +31,10 @@ public interface WriteAheadLog {
   /** Appends a record and returns its address. Addresses increase. */
   long append(Encodable record);
 
-  /** Returns whether so many records are not durable that further appends may wait for the disk. */
+  /**
+   * Returns whether so many records are not durable that further appends may wait for the disk.
+   * Thread-safe.
+   */
   default boolean hasWriteBacklog() {
     return false;
   }

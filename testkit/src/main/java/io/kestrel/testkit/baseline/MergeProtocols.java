@@ -43,7 +43,7 @@ public final class MergeProtocols {
     }
     return switch (name) {
       case DEFAULT_NAME -> CutMerge::new;
-      case "timestamps" -> (chains, executor, _) -> new TimestampMerge(chains, executor);
+      case "timestamps" -> (chains, dispatcher, _) -> new TimestampMerge(chains, dispatcher);
       default ->
           throw new InputException(
               "--merge=%s, expected cuts, timestamps, or rounds:N with a window of 1 to 999 rounds"

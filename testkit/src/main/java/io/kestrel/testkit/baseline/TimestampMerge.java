@@ -3,7 +3,7 @@ package io.kestrel.testkit.baseline;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.merge.Cut;
-import io.kestrel.core.merge.CutExecutor;
+import io.kestrel.core.merge.CutDispatcher;
 import io.kestrel.core.merge.MergeRules;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.BatchHeader;
@@ -32,11 +32,11 @@ final class TimestampMerge extends LeaderlessMerge {
   private static final long SLOT_MILLIS = 10;
 
   private final ChainStore chains;
-  private final CutExecutor executor;
+  private final CutDispatcher dispatcher;
 
-  TimestampMerge(ChainStore chains, CutExecutor executor) {
+  TimestampMerge(ChainStore chains, CutDispatcher dispatcher) {
     this.chains = chains;
-    this.executor = executor;
+    this.dispatcher = dispatcher;
   }
 
   @Override
@@ -72,7 +72,7 @@ final class TimestampMerge extends LeaderlessMerge {
   public List<Cut> findCommittedCuts(Topology topology, CutId lastCut) {
     BatchHeader oldest = null;
     for (Chain chain : chains.getChains()) {
-      long height = executor.getExecutedHeight(chain.getClusterId()) + 1;
+      long height = dispatcher.getCommittedHeight(chain.getClusterId()) + 1;
       if (height > chain.getHeight()) {
         return List.of();
       }
@@ -91,13 +91,13 @@ final class TimestampMerge extends LeaderlessMerge {
       if (getSlot(chain.getTip().header()) <= slot) {
         return List.of();
       }
-      long executedHeight = executor.getExecutedHeight(chain.getClusterId());
-      long height = executedHeight;
+      long committedHeight = dispatcher.getCommittedHeight(chain.getClusterId());
+      long height = committedHeight;
       while (getSlot(chain.getHeader(height + 1)) <= slot) {
         height++;
       }
       long ledgerHeight = chain.getLink(height).getLastLedgerHeight();
-      if (ledgerHeight > executedHeight && ledgerHeight > findDurableHeight(chain, topology)) {
+      if (ledgerHeight > committedHeight && ledgerHeight > findDurableHeight(chain, topology)) {
         return List.of();
       }
       heights.put(chain.getClusterId(), height);

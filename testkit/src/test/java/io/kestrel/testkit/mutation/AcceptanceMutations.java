@@ -96,7 +96,7 @@ final class AcceptanceMutations {
             WRONG_CUT),
         new Mutation(
             "commit by acceptance votes not logged",
-            "core.merge.CutExecutor",
+            "core.merge.CutDispatcher",
             "chains.storeCommittedCut(cut); protocol.recordVotedCut(cut);",
             "protocol.recordVotedCut(cut);",
             quorum,

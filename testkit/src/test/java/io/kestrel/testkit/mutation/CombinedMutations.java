@@ -25,8 +25,8 @@ final class CombinedMutations {
         new Mutation(
             "combined: skipped void request records its keys",
             "core.sync.index.HistoryIndexer",
-            "ledger.removeVoidRequests(chains.loadPayload(chain.getLink(height)))",
-            "chains.loadPayload(chain.getLink(height))",
+            "!ledger.isVoid(certified.request())",
+            "true",
             createDetector(2, 1, 10),
             "P4: .* which have no entry"),
         new Mutation(
@@ -39,8 +39,8 @@ final class CombinedMutations {
         new Mutation(
             "combined: own batches cover a recovered prefix",
             "core.sync.index.HistoryIndexer",
-            "holdsOwnBatches(point) && !ledger.lacksRecoveredPrefix()",
-            "holdsOwnBatches(point)",
+            "ownKeys != null && !skipsPrefix",
+            "ownKeys != null",
             createDetector(3, 3, 1),
             "P4: .* claims a complete index"));
   }

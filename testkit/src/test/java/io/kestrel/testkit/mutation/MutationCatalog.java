@@ -251,9 +251,16 @@ long getAcceptedHeight(int clusterId, CutId term) {
     return List.of(
         new Mutation(
             "void cuts executed",
-            "core.merge.CutExecutor",
-            "networkEpochStart = executedCut; committedCuts.clear();",
-            "networkEpochStart = executedCut;",
+            "core.merge.CutDispatcher",
+            "unsentCuts.clear();",
+            "",
+            MERGE_MODEL,
+            "P[25]: "),
+        new Mutation(
+            "cuts sent beyond one that may end the network epoch",
+            "core.merge.CutDispatcher",
+            "!inFlightCuts.getLast().hasCommands()",
+            "true",
             MERGE_MODEL,
             "P[25]: "),
         new Mutation(
@@ -302,8 +309,8 @@ long getAcceptedHeight(int clusterId, CutId term) {
         new Mutation(
             "snapshot install drops accepted cuts",
             "core.execution.snapshot.SnapshotRestorer",
-            "executor.executeHeldCuts(snapshot.point());",
-            "",
+            "chains.executeHeldCuts(snapshot.point(), onExecuted)",
+            "onExecuted.run()",
             coordinator,
             TOO_FEW_COPIES),
         new Mutation(
@@ -315,7 +322,7 @@ long getAcceptedHeight(int clusterId, CutId term) {
             TOO_FEW_COPIES),
         new Mutation(
             "snapshot install without a term history",
-            "core.merge.CutExecutor",
+            "core.execution.CutExecutor",
             "recordTermEnd();",
             "",
             coordinator,

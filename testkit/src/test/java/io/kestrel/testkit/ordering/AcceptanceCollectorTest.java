@@ -93,7 +93,7 @@ class AcceptanceCollectorTest {
 
   private boolean isNextBatchUrgent() {
     BatchHeader tip = harness.replica.getTipHeader(AcceptanceHarness.OWN_CLUSTER_ID);
-    return harness.replica.executor.getProtocol().createPlan(tip, 0, false).urgent();
+    return harness.replica.dispatcher.getProtocol().createPlan(tip, 0, false).urgent();
   }
 
   private CutId deliverQuorum(CutId cut) {

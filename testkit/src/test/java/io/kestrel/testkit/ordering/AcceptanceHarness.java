@@ -77,7 +77,13 @@ final class AcceptanceHarness {
     gate = new AcceptanceGate(chains, replica.views);
     AcceptanceCollector collector =
         new AcceptanceCollector(
-            SIGNING, chains, replica.executor, replica.views, directory, () -> LEADER, environment);
+            SIGNING,
+            chains,
+            replica.dispatcher,
+            replica.views,
+            directory,
+            () -> LEADER,
+            environment);
     AcceptanceVoter.Roles roles =
         new AcceptanceVoter.Roles(
             () -> LEADER, _ -> getEpochKey(3), List::of, () -> 0, () -> false);
@@ -153,7 +159,7 @@ final class AcceptanceHarness {
   /** Delivers {@code votes}, and returns the executed cut. */
   CutId deliverVotes(AcceptanceVote... votes) {
     voter.onMessage(LEADER, new Votes(List.of(votes)).toBytes());
-    replica.executor.executeAll();
+    replica.pipeline.executeAll();
     return replica.executor.getExecutedCut();
   }
 

@@ -4,17 +4,18 @@ import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.ReplicaLog;
 import io.kestrel.core.chain.ViewHolder;
+import io.kestrel.core.execution.CutExecutor;
 import io.kestrel.core.execution.CutResultPublisher;
-import io.kestrel.core.merge.CutExecutor;
+import io.kestrel.core.merge.CutDispatcher;
 import io.kestrel.core.merge.CutMerge;
 import io.kestrel.core.merge.ImportRules;
 import io.kestrel.core.merge.MergeRules;
+import io.kestrel.core.replica.CutPipeline;
 import io.kestrel.core.stage.CutResult;
-import io.kestrel.core.stage.CutResultReceiver;
 import io.kestrel.core.stage.ExecutionPoint;
 import io.kestrel.core.stage.HistoryStatus;
 import io.kestrel.core.stage.IndexCoverage;
-import io.kestrel.core.stage.OrderingView;
+import io.kestrel.core.stage.StageLinks;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.Batch;
@@ -61,9 +62,12 @@ public final class ChainHarness {
   final ReplicaLog log;
   public final ChainStore chains;
   final Ledger ledger;
+  final CutPipeline pipeline;
+  final CutDispatcher dispatcher;
   final CutExecutor executor;
   final ViewHolder views;
   final ImportRules importRules;
+  final StageLinks links = new StageLinks();
 
   private final Deque<Runnable> diskTasks = new ArrayDeque<>();
   private final CutResultPublisher publisher;
@@ -79,33 +83,37 @@ public final class ChainHarness {
     storage =
         SimulatedStorage.open(
             disk, diskTasks::add, diskTasks::add, FastSignatureScheme.INSTANCE, random);
-    log = new ReplicaLog(storage.log());
-    chains = new ChainStore(clusterId, log, idleScheduler);
+
     ledger = new Ledger(genesis, FastSignatureScheme.INSTANCE, storage.createEntrySink());
     storage.entries().reset(new MerkleFrontier());
     storage.idIndex().reset(0);
-    executor =
-        new CutExecutor(
-            genesis.getNetworkId(),
-            chains,
-            ledger,
+    pipeline =
+        new CutPipeline(
+            genesis,
+            clusterId,
             CutMerge::new,
+            storage.log(),
+            ledger,
             storage.proofs(),
+            links,
+            idleScheduler,
             idleScheduler,
             diagnostics);
+    log = pipeline.log;
+    chains = pipeline.chains;
+    views = pipeline.views;
+    dispatcher = pipeline.dispatcher;
+    executor = pipeline.executor;
     importRules = new ImportRules(chains);
-    views = new ViewHolder(OrderingView.createInitial(genesis, clusterId, ledger.createView()));
     publisher =
-        new CutResultPublisher(
-            executor,
+        pipeline.connectResults(
             () -> IndexCoverage.createUniform(clusterId, isIndexComplete),
             () -> HistoryStatus.UNKNOWN,
-            new ResultReceiver());
-    executor.addListener(publisher);
-    chains.addListener(executor);
+            result -> resultListener.accept(result));
     executor.restore(
         ExecutionPoint.createInitial(genesis.getNetworkId(), genesis.getConfigurations()));
-    log.replay(chains::appendReplayed, executor.getProtocol()::recordCommitted, diagnostics);
+    links.deliverPending();
+    log.replay(chains::appendReplayed, dispatcher.getProtocol()::recordCommitted, diagnostics);
   }
 
   /** Returns a genesis of clusters with four voters each. */
@@ -139,7 +147,7 @@ public final class ChainHarness {
         MergeRules.computeFields(
             parent,
             ledger.getTopology(),
-            executor.getNetworkEpochStart(),
+            views.getNetworkEpochStart(),
             importRules.getImportedHeaders(imports),
             complainedTerm,
             /* isRequestExpired= */ false);
@@ -202,18 +210,6 @@ public final class ChainHarness {
   void setIndexComplete(boolean isComplete) {
     isIndexComplete = isComplete;
     publisher.refreshView();
-  }
-
-  private final class ResultReceiver implements CutResultReceiver {
-    @Override
-    public void onCutResult(CutResult result) {
-      views.applyResult(result);
-      resultListener.accept(result);
-    }
-
-    @Override
-    public void onViewRefreshed(OrderingView view) {
-      views.refreshView(view);
-    }
+    links.deliverPending();
   }
 }

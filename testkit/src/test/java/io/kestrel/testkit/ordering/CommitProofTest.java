@@ -29,19 +29,21 @@ class CommitProofTest {
     CutId provedCut = appendCut(harness, null);
     appendCut(harness, null);
 
-    harness.executor.executeHeldCuts(
+    harness.dispatcher.executeHeldCuts(
         new ExecutionPoint(
             new CutId(0, 1, 1, 7),
             CutId.GENESIS,
             List.of(),
             TermHistory.startAt(provedCut),
-            DayHistory.EMPTY));
+            DayHistory.EMPTY),
+        () -> {});
+    harness.links.deliverPending();
     assertThat(harness.executor.getExecutedCut()).isEqualTo(provedCut);
 
     harness.storage.log().sync(() -> {});
     harness.runDiskTasks();
     ChainHarness restarted = new ChainHarness(genesis, 1, disk);
-    restarted.executor.executeAll();
+    restarted.pipeline.executeAll();
     assertThat(restarted.executor.getExecutedCut()).isEqualTo(provedCut);
   }
 
@@ -51,10 +53,11 @@ class CommitProofTest {
     Topology topology = harness.ledger.getTopology();
 
     appendCut(harness, harness.getTipHeader(0).configurationHash());
-    assertThat(harness.executor.getProtocol().findCommittedCuts(topology, CutId.GENESIS)).isEmpty();
+    assertThat(harness.dispatcher.getProtocol().findCommittedCuts(topology, CutId.GENESIS))
+        .isEmpty();
 
     appendCut(harness, null);
-    assertThat(harness.executor.getProtocol().findCommittedCuts(topology, CutId.GENESIS))
+    assertThat(harness.dispatcher.getProtocol().findCommittedCuts(topology, CutId.GENESIS))
         .hasSize(2);
   }
 

@@ -31,7 +31,7 @@ class LinkArchiveTest {
     List<ChainLink> links = new ArrayList<>(List.of(chain.getLastLink()));
     for (int height = 1; height <= 40; height++) {
       links.add(appendBatch(Payload.EMPTY));
-      harness.executor.executeAll();
+      harness.pipeline.executeAll();
       if (height % 15 == 0) {
         harness.chains.prune(
             ChainHeights.create(new TreeMap<>(Map.of(0, height - 6L))), _ -> false);

@@ -2,7 +2,7 @@ package io.kestrel.testkit.ordering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.core.merge.ExecutionListener;
+import io.kestrel.core.execution.ExecutionListener;
 import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.ChainHeights;
@@ -100,7 +100,7 @@ final class MergeModel {
             .forEach(cluster::appendBatch);
       }
     }
-    cluster.executor.executeAll();
+    cluster.pipeline.executeAll();
     if (cluster.ledger.getTopology().clusterIds().contains(clusterId)) {
       boolean complains = isAdversarial && random.nextDouble() < complaintProbability;
       long complainedTerm =
@@ -114,7 +114,7 @@ final class MergeModel {
       certifiedBatches.get(clusterId).add(batch);
       checkImportsCoverAcceptedCut(batch.getHeader(), cluster.ledger.getTopology());
       cluster.appendBatch(batch);
-      cluster.executor.executeAll();
+      cluster.pipeline.executeAll();
     }
   }
 

@@ -113,7 +113,7 @@ class RequestPoolTest {
     certify(
         ChainHarness.createCommandPayload(
             ChainHarness.KEYS.createCommandSigner(genesis).signCommand(Scope.NETWORK, admissions)));
-    harness.executor.executeAll();
+    harness.pipeline.executeAll();
   }
 
   @ParameterizedTest
@@ -129,7 +129,7 @@ class RequestPoolTest {
           certifyRequest(signRequest(BANK, List.of(recorded)));
           // Later batches let the pool forget the ID, if it wrongly may.
           certify(Payload.EMPTY);
-          harness.executor.executeAll();
+          harness.pipeline.executeAll();
         });
 
     steps.forEach(Runnable::run);
@@ -157,7 +157,7 @@ class RequestPoolTest {
 
     assertThat(selectRequests()).map(MarkedRequest::request).containsExactly(admitted);
 
-    harness.executor.executeAll();
+    harness.pipeline.executeAll();
 
     assertThat(selectRequests()).map(MarkedRequest::request).containsExactly(throttled, admitted);
   }
@@ -312,7 +312,7 @@ class RequestPoolTest {
     Answer secondAnswer = submit(second);
     finishChecks();
     certifyRequest(first);
-    harness.executor.executeAll();
+    harness.pipeline.executeAll();
     long position = harness.ledger.getSize() - 1;
     certifyRequest(second, BitSet.valueOf(new long[] {0b01}));
     finishChecks();
@@ -422,7 +422,7 @@ class RequestPoolTest {
     for (var selected = selectRequests(); !selected.isEmpty(); selected = selectRequests()) {
       drained.addAll(selected);
       selected.forEach(marked -> certifyRequest(marked.request()));
-      harness.executor.executeAll();
+      harness.pipeline.executeAll();
     }
     return drained;
   }
@@ -525,7 +525,7 @@ class RequestPoolTest {
             new WriteAvailability(
                 harness.views,
                 harness.chains,
-                harness.executor,
+                harness.dispatcher,
                 directory,
                 new ClusterCoverage(
                     harness.chains,

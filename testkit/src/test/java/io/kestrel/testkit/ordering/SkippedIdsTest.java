@@ -2,6 +2,8 @@ package io.kestrel.testkit.ordering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.core.adapter.ChainControlAdapter;
+import io.kestrel.core.stage.ChainControl;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.RangeSet;
 import io.kestrel.core.sync.index.HistoryIndexer;
@@ -64,12 +66,14 @@ class SkippedIdsTest {
   private HistoryIndexer skipFirstBatch(Genesis network) {
     ChainHarness source = createHarness(genesis);
     source.appendBatch(source.createBatch(0, ChainHeights.EMPTY, 0, Payload.EMPTY));
-    source.executor.executeAll();
+    source.pipeline.executeAll();
     ChainHarness harness = createHarness(network);
     harness.appendBatch(harness.createBatch(0, ChainHeights.EMPTY, 0, Payload.EMPTY));
     HistoryIndexer indexer = createIndexer(harness);
+    ChainControl chains =
+        new ChainControlAdapter(harness.chains, harness.log, harness.views, harness.dispatcher);
     indexer.retainSkippedIds(
-        harness.executor, source.executor.getExecutionPoint(), SNAPSHOT_SIZE, () -> {});
+        chains.listOwnKeys(source.executor.getExecutionPoint(), 0), 0, SNAPSHOT_SIZE, () -> {});
     indexer.recordRestore(0, SNAPSHOT_SIZE);
     indexer.flush(() -> {});
     harness.runDiskTasks();
@@ -101,6 +105,6 @@ class SkippedIdsTest {
   }
 
   private HistoryIndexer createIndexer(ChainHarness harness, Ledger ledger) {
-    return new HistoryIndexer(harness.storage, ledger, harness.chains, new UnusedWorkers());
+    return new HistoryIndexer(harness.storage, ledger, 0, new UnusedWorkers());
   }
 }

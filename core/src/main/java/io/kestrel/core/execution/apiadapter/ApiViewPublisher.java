@@ -1,7 +1,7 @@
 package io.kestrel.core.execution.apiadapter;
 
-import io.kestrel.core.merge.CutExecutor;
-import io.kestrel.core.merge.ExecutionListener;
+import io.kestrel.core.execution.CutExecutor;
+import io.kestrel.core.execution.ExecutionListener;
 import io.kestrel.core.stage.ApiView;
 import io.kestrel.core.stage.ExecutionToApi;
 import io.kestrel.core.stage.StagePort;

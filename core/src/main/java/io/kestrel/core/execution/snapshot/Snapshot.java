@@ -1,11 +1,8 @@
 package io.kestrel.core.execution.snapshot;
 
-import io.kestrel.core.stage.DayHistory;
 import io.kestrel.core.stage.ExecutionPoint;
-import io.kestrel.core.stage.TermHistory;
 import io.kestrel.ledger.EntryReplayer;
 import io.kestrel.ledger.LedgerSnapshot;
-import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
@@ -13,7 +10,6 @@ import io.kestrel.protocol.crypto.SignatureScheme;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.merkle.MerkleFrontier;
-import java.util.List;
 import java.util.stream.Collectors;
 
 /**
@@ -73,10 +69,8 @@ public record Snapshot(
 
   public static Snapshot createWithoutChains(
       long timestampMillis, MerkleFrontier frontier, LedgerSnapshot ledgerState) {
-    ExecutionPoint empty =
-        new ExecutionPoint(
-            CutId.GENESIS, CutId.GENESIS, List.of(), TermHistory.EMPTY, DayHistory.EMPTY);
-    return new Snapshot(BACKUP_SEQUENCE, timestampMillis, empty, frontier, ledgerState);
+    return new Snapshot(
+        BACKUP_SEQUENCE, timestampMillis, ExecutionPoint.EMPTY, frontier, ledgerState);
   }
 
   /** The ledger state comes first, so that its offsets, and its unchanged chunks, stay the same. */

@@ -1,8 +1,9 @@
 package io.kestrel.core.execution.snapshot;
 
-import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.stage.ChainControl;
 import io.kestrel.core.stage.ExecutionPoint;
+import io.kestrel.core.stage.StagePort;
 import io.kestrel.core.store.SnapshotStore;
 import io.kestrel.core.sync.message.SnapshotManifest;
 import io.kestrel.core.sync.message.SnapshotOffer;
@@ -45,7 +46,7 @@ public final class SnapshotArchive {
 
   private final NavigableMap<Long, StoredSnapshot> snapshots = new TreeMap<>();
   private final SnapshotStore store;
-  private final CutExecutor executor;
+  private final StagePort<ChainControl> ordering;
   private final Scheduler scheduler;
   private final Workers workers;
   private final List<BiConsumer<SnapshotManifest, ExecutionPoint>> listeners = new ArrayList<>();
@@ -53,9 +54,9 @@ public final class SnapshotArchive {
   private boolean isPruneOverdue;
 
   public SnapshotArchive(
-      SnapshotStore store, CutExecutor executor, Scheduler scheduler, Workers workers) {
+      SnapshotStore store, StagePort<ChainControl> ordering, Scheduler scheduler, Workers workers) {
     this.store = store;
-    this.executor = executor;
+    this.ordering = ordering;
     this.scheduler = scheduler;
     this.workers = workers;
   }
@@ -132,7 +133,7 @@ public final class SnapshotArchive {
       snapshots.pollFirstEntry();
     }
     StoredSnapshot oldest = snapshots.firstEntry().getValue();
-    executor.pruneLog(oldest.point);
+    ordering.send(chains -> chains.pruneLog(oldest.point));
     prunedCut = oldest.point.cut();
     workers.submit(
         Workers.Pool.MAINTENANCE,

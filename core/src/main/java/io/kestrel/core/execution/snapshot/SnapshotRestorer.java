@@ -1,9 +1,11 @@
 package io.kestrel.core.execution.snapshot;
 
-import io.kestrel.core.merge.CutExecutor;
+import io.kestrel.core.execution.CutExecutor;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.stage.ChainControl;
 import io.kestrel.core.stage.ExecutionPoint;
+import io.kestrel.core.stage.StagePort;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.history.EntryBackfill;
 import io.kestrel.core.sync.index.HistoryIndexer;
@@ -11,6 +13,7 @@ import io.kestrel.core.sync.message.SnapshotManifest;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.ledger.LedgerSnapshot;
 import io.kestrel.protocol.merkle.MerkleFrontier;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Restores a snapshot from the disk or from a download. Used on the replica thread. */
@@ -18,6 +21,8 @@ public final class SnapshotRestorer {
   private final ReplicaStorage storage;
   private final Ledger ledger;
   private final CutExecutor executor;
+  private final StagePort<ChainControl> ordering;
+  private final int ownClusterId;
   private final SnapshotSchedule schedule;
   private final SnapshotArchive archive;
   private final SnapshotWriter writer;
@@ -28,6 +33,8 @@ public final class SnapshotRestorer {
       ReplicaStorage storage,
       Ledger ledger,
       CutExecutor executor,
+      StagePort<ChainControl> ordering,
+      int ownClusterId,
       SnapshotSchedule schedule,
       SnapshotArchive archive,
       SnapshotWriter writer,
@@ -36,6 +43,8 @@ public final class SnapshotRestorer {
     this.storage = storage;
     this.ledger = ledger;
     this.executor = executor;
+    this.ordering = ordering;
+    this.ownClusterId = ownClusterId;
     this.schedule = schedule;
     this.archive = archive;
     this.writer = writer;
@@ -76,7 +85,8 @@ public final class SnapshotRestorer {
   /**
    * Installs a finished download, unless execution reaches it first. A restart never executes what
    * precedes its newest snapshot, so the cuts that the log holds become durable entries before the
-   * snapshot is stored.
+   * snapshot is stored. Execution continues during each step, so each checks again that the
+   * snapshot is still ahead.
    *
    * @param isOptional whether execution advances without the snapshot. It is then installed only if
    *     this replica can go on checking IDs.
@@ -87,17 +97,26 @@ public final class SnapshotRestorer {
         .submit(
             Workers.Pool.MAINTENANCE,
             () -> Snapshot.fromBytes(download.assembleSnapshot()),
-            snapshot -> {
-              if (isOptional && !indexer.holdsOwnBatches(snapshot.point())) {
-                onFinished.run();
-                return;
-              }
-              executor.executeHeldCuts(snapshot.point());
-              writer.flushStores(() -> storeAndRestore(snapshot, download, onFinished));
-            });
+            snapshot ->
+                ordering.ask(
+                    chains -> !isOptional || chains.holdsOwnBatches(snapshot.point()),
+                    isUseful -> {
+                      if (isUseful) {
+                        flushHeldCuts(
+                            snapshot, () -> storeSnapshot(snapshot, download, onFinished));
+                      } else {
+                        onFinished.run();
+                      }
+                    }));
   }
 
-  private void storeAndRestore(Snapshot snapshot, SnapshotDownload download, Runnable onFinished) {
+  private void flushHeldCuts(Snapshot snapshot, Runnable onDurable) {
+    ordering.call(
+        (chains, onExecuted) -> chains.executeHeldCuts(snapshot.point(), onExecuted),
+        () -> writer.flushStores(onDurable));
+  }
+
+  private void storeSnapshot(Snapshot snapshot, SnapshotDownload download, Runnable onFinished) {
     if (snapshot.sequence() <= schedule.getSequence()) {
       onFinished.run();
       return;
@@ -112,26 +131,37 @@ public final class SnapshotRestorer {
               storage.snapshots().write(snapshot.sequence(), download.assembleSnapshot());
               return download.getManifest();
             },
-            manifest -> {
-              if (snapshot.sequence() > schedule.getSequence()) {
-                long oldSize = storage.entries().getSize();
-                indexer.retainSkippedIds(
-                    executor,
-                    snapshot.point(),
-                    snapshot.frontier().getSize(),
-                    () -> restoreLedger(snapshot));
-                resumeExecution(snapshot, manifest, oldSize, () -> indexer.flush(() -> {}));
-                environment
-                    .diagnostics()
-                    .recordEvent(
-                        "snapshot_installed",
-                        "sequence=%d ledgerSize=%d sizeBytes=%d",
-                        snapshot.sequence(),
-                        snapshot.frontier().getSize(),
-                        manifest.sizeBytes());
-              }
-              onFinished.run();
-            });
+            manifest ->
+                ordering.<@Nullable List<ChainControl.CertifiedKeys>>ask(
+                    chains ->
+                        chains.listOwnKeys(snapshot.point(), HistoryIndexer.MAX_SKIPPED_KEY_COUNT),
+                    ownKeys -> {
+                      if (snapshot.sequence() > schedule.getSequence()) {
+                        restoreSnapshot(snapshot, manifest, ownKeys);
+                      }
+                      onFinished.run();
+                    }));
+  }
+
+  private void restoreSnapshot(
+      Snapshot snapshot,
+      SnapshotManifest manifest,
+      @Nullable List<ChainControl.CertifiedKeys> ownKeys) {
+    long oldSize = storage.entries().getSize();
+    indexer.retainSkippedIds(
+        ownKeys,
+        executor.getExecutedHeight(ownClusterId),
+        snapshot.frontier().getSize(),
+        () -> restoreLedger(snapshot));
+    resumeExecution(snapshot, manifest, oldSize, () -> indexer.flush(() -> {}));
+    environment
+        .diagnostics()
+        .recordEvent(
+            "snapshot_installed",
+            "sequence=%d ledgerSize=%d sizeBytes=%d",
+            snapshot.sequence(),
+            snapshot.frontier().getSize(),
+            manifest.sizeBytes());
   }
 
   /** Once restored, the nodes of {@code certified} would hide what a diverged execution stored. */

@@ -1,9 +1,11 @@
 package io.kestrel.core.execution.snapshot;
 
-import io.kestrel.core.merge.CutExecutor;
+import io.kestrel.core.execution.CutExecutor;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.stage.ChainControl;
 import io.kestrel.core.stage.ExecutionPoint;
+import io.kestrel.core.stage.StagePort;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.index.HistoryIndexer;
@@ -39,6 +41,7 @@ public final class SnapshotWriter {
   private final ReplicaStorage storage;
   private final Ledger ledger;
   private final CutExecutor executor;
+  private final StagePort<ChainControl> ordering;
   private final SnapshotSchedule schedule;
   private final SnapshotArchive archive;
   private final HistoryIndexer indexer;
@@ -61,6 +64,7 @@ public final class SnapshotWriter {
       ReplicaStorage storage,
       Ledger ledger,
       CutExecutor executor,
+      StagePort<ChainControl> ordering,
       SnapshotSchedule schedule,
       SnapshotArchive archive,
       HistoryIndexer indexer,
@@ -68,6 +72,7 @@ public final class SnapshotWriter {
     this.storage = storage;
     this.ledger = ledger;
     this.executor = executor;
+    this.ordering = ordering;
     this.schedule = schedule;
     this.archive = archive;
     this.indexer = indexer;
@@ -164,7 +169,8 @@ public final class SnapshotWriter {
 
   /** Makes the log, the entries and the ID index durable. */
   void flushStores(Runnable onDurable) {
-    storage.log().sync(() -> storage.entries().flush(() -> indexer.flush(onDurable)));
+    ordering.call(
+        ChainControl::syncLog, () -> storage.entries().flush(() -> indexer.flush(onDurable)));
   }
 
   private void submitWrite(long sequence, long ledgerSize, ExecutionPoint point) {

@@ -2,7 +2,8 @@ package io.kestrel.core.execution.sync;
 
 import io.kestrel.core.archive.ArchiveContext;
 import io.kestrel.core.archive.ArchiveSync;
-import io.kestrel.core.chain.ChainStore;
+import io.kestrel.core.execution.CutExecutor;
+import io.kestrel.core.execution.ExecutionListener;
 import io.kestrel.core.execution.snapshot.CatchUp;
 import io.kestrel.core.execution.snapshot.SnapshotArchive;
 import io.kestrel.core.execution.snapshot.SnapshotFetcher;
@@ -10,15 +11,15 @@ import io.kestrel.core.execution.snapshot.SnapshotLocator;
 import io.kestrel.core.execution.snapshot.SnapshotRestorer;
 import io.kestrel.core.execution.snapshot.SnapshotSchedule;
 import io.kestrel.core.execution.snapshot.SnapshotWriter;
-import io.kestrel.core.merge.CutExecutor;
-import io.kestrel.core.merge.ExecutionListener;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.stage.ChainControl;
 import io.kestrel.core.stage.ExecutionPoint;
 import io.kestrel.core.stage.HistoryStatus;
 import io.kestrel.core.stage.IndexCoverage;
+import io.kestrel.core.stage.StagePort;
 import io.kestrel.core.store.EpochKeys;
 import io.kestrel.core.store.RangeSet;
 import io.kestrel.core.store.ReplicaStorage;
@@ -97,7 +98,7 @@ public final class StateSync implements ExecutionListener {
   private final Genesis genesis;
   private final PublicKey identityKey;
   private final Ledger ledger;
-  private final ChainStore chains;
+
   private final CutExecutor executor;
   private final Scheduler scheduler;
   private final Diagnostics diagnostics;
@@ -144,13 +145,13 @@ public final class StateSync implements ExecutionListener {
       Environment environment,
       ReplicaStorage storage,
       Ledger ledger,
-      ChainStore chains,
       CutExecutor executor,
+      StagePort<ChainControl> ordering,
       KnownPeers directory) {
     this.directory = directory;
     this.genesis = genesis;
     this.ledger = ledger;
-    this.chains = chains;
+
     this.executor = executor;
     scheduler = environment.scheduler();
     diagnostics = environment.diagnostics();
@@ -160,13 +161,24 @@ public final class StateSync implements ExecutionListener {
         new SigningContext(environment.signatureScheme(), genesis.getNetworkId());
     long bytesPerSecond = settings.backfillBytesPerSecond();
 
-    indexer = new HistoryIndexer(storage, ledger, chains, workers);
+    indexer = new HistoryIndexer(storage, ledger, settings.clusterId(), workers);
     schedule = new SnapshotSchedule(genesis.getSnapshotInterval(), ledger, settings.clusterId());
-    archive = new SnapshotArchive(storage.snapshots(), executor, scheduler, workers);
-    writer = new SnapshotWriter(storage, ledger, executor, schedule, archive, indexer, environment);
+    archive = new SnapshotArchive(storage.snapshots(), ordering, scheduler, workers);
+    writer =
+        new SnapshotWriter(
+            storage, ledger, executor, ordering, schedule, archive, indexer, environment);
     restorer =
         new SnapshotRestorer(
-            storage, ledger, executor, schedule, archive, writer, indexer, environment);
+            storage,
+            ledger,
+            executor,
+            ordering,
+            settings.clusterId(),
+            schedule,
+            archive,
+            writer,
+            indexer,
+            environment);
     EpochKeys epochKeys = new EpochKeys(identityKey, storage.epochKeys());
     OfferSigner offerSigner =
         new OfferSigner(signing, settings.clusterId(), identityKey, ledger, epochKeys);
@@ -430,7 +442,7 @@ public final class StateSync implements ExecutionListener {
   /** Replicas upgrade from different snapshots, so returns count once the term history starts. */
   @Override
   public void onBatchExecuted(BatchHeader header, Payload payload, long firstPosition) {
-    BatchHeader parent = chains.getChain(header.clusterId()).getHeader(header.height() - 1);
+    BatchHeader parent = executor.getExecutedHeader(header.clusterId());
     if (executor.hasTermHistory() && !header.imports().equals(parent.imports())) {
       schedule.recordNewImports(header.clusterId());
     }
@@ -498,7 +510,7 @@ public final class StateSync implements ExecutionListener {
   }
 
   private long getOwnExecutedHeight() {
-    return executor.getExecutedHeight(chains.getOwnClusterId());
+    return executor.getExecutedHeight(directory.getOwnClusterId());
   }
 
   private boolean holdsWholeHistory() {

@@ -1,11 +1,7 @@
 package io.kestrel.core.sync.index;
 
-import io.kestrel.core.chain.Chain;
-import io.kestrel.core.chain.ChainStore;
-import io.kestrel.core.deduplication.RequestKeys;
-import io.kestrel.core.merge.CutExecutor;
 import io.kestrel.core.runtime.Workers;
-import io.kestrel.core.stage.ExecutionPoint;
+import io.kestrel.core.stage.ChainControl;
 import io.kestrel.core.stage.IndexCoverage;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.IdStore;
@@ -19,13 +15,13 @@ import io.kestrel.protocol.command.IdRun;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import io.kestrel.protocol.transfer.TransferKey;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Indexes the stored entries that the {@link IdStore} lacks, and tells the pool which duplicate
@@ -33,6 +29,8 @@ import java.util.stream.Stream;
  * replica thread; reads run on workers.
  */
 public final class HistoryIndexer {
+  public static final int MAX_SKIPPED_KEY_COUNT = SkippedIds.MAX_KEY_COUNT;
+
   /** One task reads entries while the other writes a run. */
   private static final int MAX_TASK_COUNT = 2;
 
@@ -42,7 +40,7 @@ public final class HistoryIndexer {
   private final EntryStore entries;
   private final IdStore store;
   private final Ledger ledger;
-  private final ChainStore chains;
+  private final int ownClusterId;
   private final Workers workers;
   private final RangeSet runningPositions = new RangeSet();
 
@@ -64,11 +62,11 @@ public final class HistoryIndexer {
   /** Guarded by this object's monitor, as are the changes of {@link #isInvalid}. */
   private int runningQuarantineCount;
 
-  public HistoryIndexer(ReplicaStorage storage, Ledger ledger, ChainStore chains, Workers workers) {
+  public HistoryIndexer(ReplicaStorage storage, Ledger ledger, int ownClusterId, Workers workers) {
     this.entries = storage.entries();
     this.store = storage.idIndex();
     this.ledger = ledger;
-    this.chains = chains;
+    this.ownClusterId = ownClusterId;
     this.workers = workers;
   }
 
@@ -104,7 +102,7 @@ public final class HistoryIndexer {
     RangeSet skipped = skippedIds.positions();
     List<PositionRange> ranges = skipped.listRanges();
     return new IndexCoverage(
-        chains.getOwnClusterId(),
+        ownClusterId,
         isOwnClusterComplete(),
         areAllBanksComplete(),
         !isInvalid && skipped.containsAll(store.getUnindexedPositions()),
@@ -160,7 +158,7 @@ public final class HistoryIndexer {
       checkedMembershipVersion = ledger.getMembershipVersion();
       lastMovedPosition =
           ledger.listBanks().stream()
-              .filter(bank -> bank.homeClusterId() == chains.getOwnClusterId())
+              .filter(bank -> bank.homeClusterId() == ownClusterId)
               .mapToLong(Bank::movedPosition)
               .reduce(Entry.NO_POSITION, Math::max);
     }
@@ -233,43 +231,32 @@ public final class HistoryIndexer {
     return !skippedIds.positions().isEmpty() && isOwnClusterComplete();
   }
 
-  /** Returns whether the own chain has every batch that a snapshot at {@code point} would skip. */
-  public boolean holdsOwnBatches(ExecutionPoint point) {
-    Long height = point.getHeights().get(chains.getOwnClusterId());
-    return height != null && chains.getHeight(chains.getOwnClusterId()) >= height;
-  }
-
   /**
    * Keeps the IDs of the own batches that a snapshot of {@code ledgerSize} is about to skip.
    *
+   * @param ownKeys from {@link ChainControl#listOwnKeys}
+   * @param executedHeight of the own chain; the index has the keys up to it
    * @param restoreLedger puts the snapshot's state into the ledger. A request that is not void in
    *     that state was not void when it executed, so its keys have entries.
    */
   public void retainSkippedIds(
-      CutExecutor executor, ExecutionPoint point, long ledgerSize, Runnable restoreLedger) {
+      @Nullable List<ChainControl.CertifiedKeys> ownKeys,
+      long executedHeight,
+      long ledgerSize,
+      Runnable restoreLedger) {
     // No batch of this network has the IDs of a recovered prefix.
-    boolean isCovered = holdsOwnBatches(point) && !ledger.lacksRecoveredPrefix();
+    boolean skipsPrefix = ledger.lacksRecoveredPrefix();
     PositionRange gap = new PositionRange(entries.getSize(), ledgerSize);
     restoreLedger.run();
-    if (isCovered) {
-      long executedHeight = executor.getExecutedHeight(chains.getOwnClusterId());
-      skippedIds = skippedIds.addRange(gap, listSkippedKeys(executedHeight, point));
+    if (ownKeys != null && !skipsPrefix) {
+      List<TransferKey> keys =
+          ownKeys.stream()
+              .filter(certified -> certified.height() > executedHeight)
+              .filter(certified -> !ledger.isVoid(certified.request()))
+              .flatMap(certified -> certified.keys().stream())
+              .toList();
+      skippedIds = skippedIds.addRange(gap, keys);
     }
-  }
-
-  /** Stops once there are more keys than {@link #skippedIds} accepts. */
-  private List<TransferKey> listSkippedKeys(long executedHeight, ExecutionPoint point) {
-    Chain chain = chains.getChain(chains.getOwnClusterId());
-    long lastHeight = point.getHeights().getOrDefault(chain.getClusterId(), 0L);
-    List<TransferKey> keys = new ArrayList<>();
-    for (long height = executedHeight + 1;
-        height <= lastHeight && keys.size() <= SkippedIds.MAX_KEY_COUNT;
-        height++) {
-      RequestKeys.forEachNewKey(
-          ledger.removeVoidRequests(chains.loadPayload(chain.getLink(height))),
-          (bankId, idHigh, idLow, _) -> keys.add(new TransferKey(bankId, idHigh, idLow)));
-    }
-    return keys;
   }
 
   /** Continues at the restored {@code newSize}, with entries verified up to {@code oldSize}. */

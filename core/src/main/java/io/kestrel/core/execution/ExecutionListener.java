@@ -1,9 +1,10 @@
-package io.kestrel.core.merge;
+package io.kestrel.core.execution;
 
+import io.kestrel.core.merge.CutDispatcher;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.Payload;
 
-/** Observes a {@link CutExecutor}, on the replica thread. */
+/** Observes a {@link CutDispatcher}, on the replica thread. */
 public interface ExecutionListener {
   /**
    * Reports one batch of a cut.
