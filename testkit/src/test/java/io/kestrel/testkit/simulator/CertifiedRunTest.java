@@ -9,6 +9,7 @@ import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.core.sync.message.SyncMessage;
 import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
+import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.command.IdRun;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.Entry;
@@ -94,12 +95,18 @@ class CertifiedRunTest extends MembershipScenario {
             transmission.deliver();
           }
         });
-    List<IdRun> certified = getLeader(FRANKFURT).getReplica().getLedger().getCertifiedRuns().runs();
+    // A later certification can merge runs, so the list is read at each check.
+    Ledger ledger = getLeader(FRANKFURT).getReplica().getLedger();
 
     SimulatedReplica joiner = addMember(FRANKFURT);
     runUntil(
         "the runs are local",
-        () -> joiner.getStorage().idIndex().listLocalRuns().containsAll(certified));
+        () ->
+            joiner
+                .getStorage()
+                .idIndex()
+                .listLocalRuns()
+                .containsAll(ledger.getCertifiedRuns().runs()));
 
     assertThat(fetchedRuns).isNotEmpty();
     assertThat(getEventCount("sync_response_invalid") > 0).isEqualTo(isForged);
