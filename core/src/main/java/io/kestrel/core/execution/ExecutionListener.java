@@ -1,10 +1,9 @@
 package io.kestrel.core.execution;
 
-import io.kestrel.core.merge.CutDispatcher;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.Payload;
 
-/** Observes a {@link CutDispatcher}, on the replica thread. */
+/** Observes a {@link CutExecutor}, on the execution stage. */
 public interface ExecutionListener {
   /**
    * Reports one batch of a cut.

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 
 /** Constructs and connects the parts of {@link StageId#EXECUTION}. */
 final class ExecutionStage {
-  /** Execution needs only the newest snapshot, so few may wait. */
+  /** A receiver needs only the newest snapshot or status, so few may wait. */
   private static final int MAX_PENDING_SNAPSHOT_COUNT = 16;
 
   final StateSync sync;
@@ -33,11 +33,14 @@ final class ExecutionStage {
   private final KnownPeers peers;
   private final StagePort<PeerControl> peerControl;
   private final StagePort<Consumer<PeerSnapshot>> peerSnapshots;
+  private final StagePort<Consumer<ExecutionStatusPublisher.Status>> statuses;
+  private final ExecutionStatusPublisher statusPublisher;
+  private final Runnable stopApi;
 
   ExecutionStage(
-      ReplicaContext context, Environment environment, ReplicatedState state, Runnable onDiverged) {
-
+      ReplicaContext context, Environment environment, ReplicatedState state, Runnable stopApi) {
     this.state = state;
+    this.stopApi = stopApi;
     state.executor.addPauseCondition(context.storage()::hasWriteBacklog);
     this.scheduler = environment.scheduler();
     StageLinks links = context.links();
@@ -72,16 +75,20 @@ final class ExecutionStage {
             sync,
             context.storage(),
             environment,
-            () -> {
-              peerControl.send(PeerControl::stopVoting);
-              sync.serveOnlyVerifiableData();
-              onDiverged.run();
-            });
+            this::stopSigning);
+    statuses =
+        links.createPort(
+            "execution_statuses", StageId.EXECUTION, StageId.ORDERING, MAX_PENDING_SNAPSHOT_COUNT);
+    statusPublisher = new ExecutionStatusPublisher(sync, divergence, statuses);
   }
 
   /** Binds this stage's ports, adds its routes, and returns the part that ordering must start. */
   PeerPublisher connect(
-      MessageDispatcher dispatcher, OrderingStage ordering, GatedNetwork network) {
+      MessageDispatcher dispatcher,
+      OrderingStage ordering,
+      GatedNetwork network,
+      Consumer<ExecutionStatusPublisher.Status> onStatus) {
+    statuses.bind(onStatus);
     LocalAgreement agreement = ordering.ownChain.agreement;
     PeerPublisher peerPublisher =
         new PeerPublisher(
@@ -96,6 +103,7 @@ final class ExecutionStage {
     peerControl.bind(new PeerControlAdapter(state.directory, peerPublisher, agreement, network));
 
     state.executor.addListener(sync);
+    state.executor.addListener(statusPublisher);
     CutResultPublisher resultPublisher =
         state.pipeline.connectResults(
             sync::getIndexCoverage,
@@ -124,5 +132,18 @@ final class ExecutionStage {
     state.executor.start();
     sync.start();
     divergence.start();
+    statusPublisher.publishStatus();
+    scheduler.schedulePeriodically(Scheduler.TICK_NANOS, statusPublisher::publishStatus);
+  }
+
+  /**
+   * Reacts to a divergence. Delivery is causal, so neither other stage receives a later state or
+   * reply before it has stopped.
+   */
+  private void stopSigning() {
+    peerControl.send(PeerControl::stopVoting);
+    sync.serveOnlyVerifiableData();
+    stopApi.run();
+    statusPublisher.publishStatus();
   }
 }

@@ -42,6 +42,7 @@ import io.kestrel.protocol.genesis.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -73,6 +74,9 @@ public final class Replica {
   private final PeerPublisher peerPublisher;
   private final DrainController drain;
   private final MessageDispatcher dispatcher;
+
+  /** The newest that has reached the ordering stage; null before the start. */
+  private ExecutionStatusPublisher.@Nullable Status executionStatus;
 
   /**
    * Constructs the stages. None of them may run a task until {@link #start} has returned.
@@ -136,7 +140,8 @@ public final class Replica {
     ordering.connect(dispatcher);
     // The API's submissions must reach ordering after the results of all cuts that the API has
     // seen.
-    peerPublisher = execution.connect(dispatcher, ordering, network);
+    peerPublisher =
+        execution.connect(dispatcher, ordering, network, status -> executionStatus = status);
     api.connect(dispatcher);
   }
 
@@ -190,7 +195,6 @@ public final class Replica {
     ordering.start();
     peerPublisher.start(environment.scheduler());
     links.deliverPending();
-
     execution.start();
     api.start();
     drain.start();
@@ -252,22 +256,22 @@ public final class Replica {
               chain.getHeight(),
               state.views.getExecutedHeight(chain.getClusterId())));
     }
-    Topology topology = state.ledger.getTopology();
+    Topology topology = state.views.getLedger().getTopology();
     return new ReplicaStatus(
         clusterId,
         orderingStatus,
         topology.networkEpoch(),
         MergeRules.getCoordinatorId(topology, orderingStatus == null ? 0 : orderingStatus.term()),
         chainStatuses,
-        state.ledger.getSize(),
-        state.ledger.getRulesVersion(),
+        state.views.getLedger().getSize(),
+        state.views.getLedger().getRulesVersion(),
         Rules.LATEST,
         TimeUnit.NANOSECONDS.toMillis(ordering.ownChain.availability.getUnorderedNanos()),
         findWriteRefusal(),
         api.statusPublisher.getCommitLatency(),
         getSyncStatus(),
         ordering.membership.getStatus(),
-        execution.divergence.getStatus(),
+        getExecutionStatus().divergence(),
         ordering.health.getStatus(),
         measureQueueDepths(),
         ordering.ownChain.evidence.listAccusations().stream()
@@ -276,19 +280,23 @@ public final class Replica {
   }
 
   private @Nullable Refusal findWriteRefusal() {
-    if (execution.divergence.getStatus() == DivergenceStatus.DIVERGED) {
+    if (getExecutionStatus().divergence() == DivergenceStatus.DIVERGED) {
       return DIVERGED;
     }
-    ClusterState cluster = state.ledger.findCluster(clusterId);
+    ClusterState cluster = state.views.getLedger().findCluster(clusterId);
     return cluster != null && cluster.getStatus() == ClusterStatus.RETIRED
         ? new Refusal(RefusalCode.NOT_READY, "region=" + cluster.getName() + " is retired")
         : ordering.ownChain.availability.findRefusal();
   }
 
+  private ExecutionStatusPublisher.Status getExecutionStatus() {
+    return Objects.requireNonNull(executionStatus, "the replica has not started");
+  }
+
   /** An empty ledger has no gap, but is the whole history only on a disk that may vote. */
   private SyncStatus getSyncStatus() {
-    SyncStatus status = execution.sync.getStatus();
-    return state.ledger.getSize() == 0 && !ordering.isReadyToVote()
+    SyncStatus status = getExecutionStatus().sync();
+    return state.views.getLedger().getSize() == 0 && !ordering.isReadyToVote()
         ? status.withIncompleteHistory()
         : status;
   }
@@ -297,12 +305,12 @@ public final class Replica {
     Map<String, Long> depths = new TreeMap<>(ordering.ownChain.requests.measureQueueDepths());
     depths.put("vote_writes", state.log.countPendingVoteWrites());
     depths.put(
-        "balance_index", Math.max(0, state.ledger.getSize() - balanceIndex.getIndexedSize()));
+        "balance_index",
+        Math.max(0, state.views.getLedger().getSize() - balanceIndex.getIndexedSize()));
     return depths;
   }
 
   private void stopAnswering() {
-
     api.fromExecution.send(target -> target.stopAnswering(DIVERGED.detail()));
   }
 
