@@ -91,7 +91,7 @@ record CallRouter(
       case GET_CONFIGURATION_PROOFS ->
           queueRead(session, call, configurations::getConfigurationProofs);
       case CONFIRM_CONFIGURATION -> queueRead(session, call, statements::confirmConfiguration);
-      case CONFIRM_PROGRESS -> progress.confirmProgress(call, session.getPermissions());
+      case CONFIRM_PROGRESS -> progress.confirmProgress(call, session);
       case GET_TOPOLOGY_PROOF -> queueRead(session, call, entries::getTopologyProof);
       case GET_ADDITION_PROOFS -> queueRead(session, call, configurations::getAdditionProofs);
       case GET_CHECKPOINT -> queueRead(session, call, entries::getCheckpoint);

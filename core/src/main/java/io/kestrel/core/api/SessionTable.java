@@ -44,6 +44,10 @@ final class SessionTable {
   private final EntryStore store;
   private final Environment environment;
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
+
+  /** Includes each session that has an unsent range, so that a tick visits no idle one. */
+  private final Set<ClientSession> sendingSessions = new LinkedHashSet<>();
+
   private final HolderTable<ClientSession> holders = new HolderTable<>();
   private final TokenBucket anonymousWastedCallBudget;
   private final StatePusher statePusher;
@@ -86,6 +90,7 @@ final class SessionTable {
             new SessionCredentials(signing, challenge, router.state(), this::getOrAddPrincipal),
             certifier,
             store,
+            sendingSessions::add,
             environment);
     if (closeReason != null) {
       session.outbox.closeWithFailure(ErrorCode.CATCHING_UP, closeReason);
@@ -139,10 +144,16 @@ final class SessionTable {
   }
 
   void onTick(boolean hasStateChanged) {
-    ClientSession largest;
-    while ((largest = holders.selectBySize(ClientSession::getUnsentRangeCount, maxUnsentRangeCount))
-        != null) {
-      evictSession(largest, "unsent ranges", maxUnsentRangeCount);
+    sendingSessions.removeIf(
+        session -> session.getUnsentRangeCount() == 0 || !sessions.contains(session));
+    if (sendingSessions.stream().mapToLong(ClientSession::getUnsentRangeCount).sum()
+        > maxUnsentRangeCount) {
+      ClientSession largest;
+      while ((largest =
+              holders.selectBySize(ClientSession::getUnsentRangeCount, maxUnsentRangeCount))
+          != null) {
+        evictSession(largest, "unsent ranges", maxUnsentRangeCount);
+      }
     }
     statePusher.onTick(hasStateChanged);
   }
@@ -169,6 +180,7 @@ final class SessionTable {
   private void removeSession(ClientSession session) {
     sessions.remove(session);
     holders.removeItem(session);
+    statePusher.removeSession(session);
     session.credentials.clear();
     session.failOrphanedReads();
     router.feeds().endUnauthorizedFeeds(session);

@@ -9,14 +9,17 @@ import io.kestrel.protocol.runtime.Scheduler;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Pushes the replica's state to its sessions. Every bank of a region has a session with every
  * voter, so the interval grows with their number, and the pushes leave in slices between which
- * ordering runs (journal/connected-banks.md).
+ * other work runs (journal/connected-banks.md).
  */
 final class StatePusher {
   private static final int TARGET_PUSHES_PER_TICK = 256;
@@ -41,6 +44,16 @@ final class StatePusher {
 
   private final SequencedSet<ClientSession> dueSessions = new LinkedHashSet<>();
   private final SequencedSet<ClientSession> outdatedSessions = new LinkedHashSet<>();
+
+  /**
+   * A timing wheel: a session that is not due is in the slot of the tick that ends its interval.
+   */
+  private final List<Set<ClientSession>> sessionsByDueTick =
+      Stream.<Set<ClientSession>>generate(LinkedHashSet::new)
+          .limit(MAX_INTERVAL_TICKS + 1)
+          .toList();
+
+  private long tick;
   private int periodicSliceSessionCount = MIN_SLICE_SESSION_COUNT;
   private boolean isSliceScheduled;
 
@@ -57,8 +70,14 @@ final class StatePusher {
 
   /** Ignores back-pressure, since a transport may report a new stream as not yet writable. */
   void pushFirstState(ClientSession session) {
-    session.startInterval(computeIntervalTicks());
+    startInterval(session);
     sendState(session, state.describeReplica());
+  }
+
+  void removeSession(ClientSession session) {
+    getSlot(session.getDueTick()).remove(session);
+    dueSessions.remove(session);
+    outdatedSessions.remove(session);
   }
 
   /** Pushes the state to the sessions whose interval has ended, or to all if it has changed. */
@@ -66,11 +85,9 @@ final class StatePusher {
     if (hasChanged) {
       outdatedSessions.addAll(sessions);
     }
-    for (ClientSession session : sessions) {
-      if (session.countTick()) {
-        dueSessions.add(session);
-      }
-    }
+    Set<ClientSession> slot = getSlot(++tick);
+    dueSessions.addAll(slot);
+    slot.clear();
     periodicSliceSessionCount =
         Math.max(MIN_SLICE_SESSION_COUNT, Math.ceilDiv(dueSessions.size(), MAX_SLICES_PER_TICK));
     pushUnlessScheduled();
@@ -100,7 +117,7 @@ final class StatePusher {
       } else {
         session = dueSessions.removeFirst();
         outdatedSessions.remove(session);
-        session.startInterval(computeIntervalTicks());
+        startInterval(session);
         if (session.outbox.isClosed()) {
           closeListener.accept(session);
         }
@@ -114,6 +131,17 @@ final class StatePusher {
     if (isSliceScheduled) {
       var _ = scheduler.schedule(SLICE_INTERVAL_NANOS, this::pushSlice);
     }
+  }
+
+  private void startInterval(ClientSession session) {
+    int tickCount = computeIntervalTicks();
+    // The timeouts may close the session, which then leaves its slot.
+    getSlot(tick + tickCount).add(session);
+    session.startInterval(tick, tickCount);
+  }
+
+  private Set<ClientSession> getSlot(long dueTick) {
+    return sessionsByDueTick.get((int) (dueTick % sessionsByDueTick.size()));
   }
 
   private boolean hasWaitingSessions() {

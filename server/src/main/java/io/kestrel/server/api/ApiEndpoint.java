@@ -39,13 +39,13 @@ public final class ApiEndpoint implements AutoCloseable {
       InetSocketAddress address,
       SslContext tls,
       EventLoops loops,
-      ReplicaThread replicaThread,
+      ReplicaThread stageThread,
       SessionAcceptor acceptor,
       Diagnostics diagnostics)
       throws IOException {
-    limiter = new ConnectionLimiter(replicaThread.getLoop(), diagnostics);
-    connectionLoops = new ApiLoopGroup(replicaThread.getLoop());
-    SessionEventQueue events = new SessionEventQueue(replicaThread.getLoop(), replicaThread);
+    limiter = new ConnectionLimiter(stageThread.getLoop(), diagnostics);
+    connectionLoops = new ApiLoopGroup(stageThread.getLoop());
+    SessionEventQueue events = new SessionEventQueue(stageThread.getLoop(), stageThread);
     ServerServiceDefinition service =
         ServerServiceDefinition.builder(KestrelGrpc.SERVICE_NAME)
             .addMethod(

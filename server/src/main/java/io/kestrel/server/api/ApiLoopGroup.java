@@ -9,29 +9,29 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Assigns client connections to threads. The first few run on the replica thread, where a frame
+ * Assigns client connections to threads. The first few run on the API stage's thread, where a frame
  * costs no hand-off. All others run on this group's own thread, which starts with the first of
- * them, so that their handshakes, encryption and system calls do not delay ordering.
+ * them, so that their handshakes, encryption and system calls do not delay the sessions.
  */
 final class ApiLoopGroup extends MultiThreadIoEventLoopGroup {
-  static final int MAX_REPLICA_LOOP_CONNECTION_COUNT = 16;
+  static final int MAX_STAGE_LOOP_CONNECTION_COUNT = 16;
 
-  private final EventLoop replicaLoop;
-  private final AtomicInteger replicaLoopConnectionCount = new AtomicInteger();
+  private final EventLoop stageLoop;
+  private final AtomicInteger stageLoopConnectionCount = new AtomicInteger();
 
-  ApiLoopGroup(EventLoop replicaLoop) {
+  ApiLoopGroup(EventLoop stageLoop) {
     super(1, new DefaultThreadFactory("api-sockets", true), EventLoops.createIoHandlerFactory());
-    this.replicaLoop = replicaLoop;
+    this.stageLoop = stageLoop;
   }
 
   /** Runs on the accepting thread. */
   @Override
   public ChannelFuture register(Channel channel) {
-    if (replicaLoopConnectionCount.get() >= MAX_REPLICA_LOOP_CONNECTION_COUNT) {
+    if (stageLoopConnectionCount.get() >= MAX_STAGE_LOOP_CONNECTION_COUNT) {
       return super.register(channel);
     }
-    replicaLoopConnectionCount.incrementAndGet();
-    channel.closeFuture().addListener(_ -> replicaLoopConnectionCount.decrementAndGet());
-    return replicaLoop.register(channel);
+    stageLoopConnectionCount.incrementAndGet();
+    channel.closeFuture().addListener(_ -> stageLoopConnectionCount.decrementAndGet());
+    return stageLoop.register(channel);
   }
 }

@@ -63,7 +63,7 @@ final class CallWriter {
           if (isCallReady
               && remainingBytes < MAX_UNSENT_BYTES
               && remainingBytes + sizeBytes >= MAX_UNSENT_BYTES) {
-            // Not inline: on the replica thread, the session is still inside its send.
+            // Not inline: on the API stage's thread, the session is still inside its send.
             connection.queueTask(onWritable);
           }
         });

@@ -26,10 +26,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds what clients take from ordering, which shares a thread with some of them and the process's
- * direct memory: the rate of handshakes, the number of connections, and the size of all their
- * buffers. At a limit it closes a connection of the principal that holds the most. It is a handler
- * of the listening channel.
+ * Bounds what clients take of the API stage's thread and of the process's direct memory: the rate
+ * of handshakes, the number of connections, and the size of all their buffers. At a limit it closes
+ * a connection of the principal that holds the most. It is a handler of the listening channel.
  */
 final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
@@ -38,13 +37,13 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
   // The delay after each accepted connection, by its thread. Further ones wait in the kernel's
   // backlog.
-  private static final long REPLICA_LOOP_ACCEPT_INTERVAL_MICROS = 2_000;
-  private static final long API_LOOP_ACCEPT_INTERVAL_MICROS = 500;
+  private static final long STAGE_LOOP_ACCEPT_INTERVAL_MICROS = 2_000;
+  private static final long SOCKET_LOOP_ACCEPT_INTERVAL_MICROS = 500;
 
   /** A connection that is closed without a handshake costs so little that many share one delay. */
   private static final int REFUSALS_PER_ACCEPT_INTERVAL = 32;
 
-  private final EventLoop replicaLoop;
+  private final EventLoop stageLoop;
   private final Diagnostics diagnostics;
   private final long maxConnectionCount = OpenFileLimit.computeClientConnectionLimit();
   private final PooledByteBufAllocator pool = new PooledByteBufAllocator(true);
@@ -60,8 +59,8 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
   private record Addresses(@Nullable SocketAddress local, @Nullable SocketAddress remote) {}
 
-  ConnectionLimiter(EventLoop replicaLoop, Diagnostics diagnostics) {
-    this.replicaLoop = replicaLoop;
+  ConnectionLimiter(EventLoop stageLoop, Diagnostics diagnostics) {
+    this.stageLoop = stageLoop;
     this.diagnostics = diagnostics;
   }
 
@@ -117,9 +116,9 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
   /** Uses the timer of the loop that runs the handshake, so a busy loop gets fewer of them. */
   private void resumeAccepting(ChannelConfig listenerConfig, EventLoop loop) {
     long delayMicros =
-        loop.equals(replicaLoop)
-            ? REPLICA_LOOP_ACCEPT_INTERVAL_MICROS
-            : API_LOOP_ACCEPT_INTERVAL_MICROS;
+        loop.equals(stageLoop)
+            ? STAGE_LOOP_ACCEPT_INTERVAL_MICROS
+            : SOCKET_LOOP_ACCEPT_INTERVAL_MICROS;
     var _ =
         loop.schedule(() -> listenerConfig.setAutoRead(true), delayMicros, TimeUnit.MICROSECONDS);
   }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Connects one gRPC stream to its session. gRPC calls the listener on the connection's thread, and
- * all else runs on the replica thread. Calls are read only while the client reads its answers and
- * wastes few calls; otherwise the HTTP/2 window fills and stops the client.
+ * all else runs on the API stage's thread. Calls are read only while the client reads its answers
+ * and wastes few calls; otherwise the HTTP/2 window fills and stops the client.
  */
 final class SessionStream extends ServerCall.Listener<ClientFrame> implements FrameSink {
 

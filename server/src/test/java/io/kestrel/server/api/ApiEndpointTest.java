@@ -112,8 +112,8 @@ class ApiEndpointTest {
   }
 
   /** Makes every later connection run on the API thread. */
-  private void fillReplicaLoop() throws Exception {
-    for (int count = 0; count < ApiLoopGroup.MAX_REPLICA_LOOP_CONNECTION_COUNT; count++) {
+  private void fillStageLoop() throws Exception {
+    for (int count = 0; count < ApiLoopGroup.MAX_STAGE_LOOP_CONNECTION_COUNT; count++) {
       new Stream(openChannel(), CallOptions.DEFAULT).send(1, 10);
       takeNext(sessions);
     }
@@ -121,7 +121,7 @@ class ApiEndpointTest {
 
   @Test
   void connectionOnApiThreadCompletesHandshakeWhileReplicaThreadIsBlocked() throws Exception {
-    fillReplicaLoop();
+    fillStageLoop();
     // A timer of the replica loop resumes accepting. One more connection shows that it has run.
     new Stream(openChannel(), CallOptions.DEFAULT).send(1, 10);
     takeNext(sessions);
@@ -144,7 +144,7 @@ class ApiEndpointTest {
   @ValueSource(booleans = {false, true})
   void stopsReadingCallsWhileClientReadsNoAnswers(boolean usesApiThread) throws Exception {
     if (usesApiThread) {
-      fillReplicaLoop();
+      fillStageLoop();
     }
     int callCount = 200;
     Stream stream = new Stream();

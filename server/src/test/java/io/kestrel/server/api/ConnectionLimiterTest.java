@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ConnectionLimiterTest {
   @ParameterizedTest
   @CsvSource({"true, 2000", "false, 500"})
-  void pausesAcceptingAfterEachConnection(boolean usesReplicaLoop, long expectedPauseMicros) {
+  void pausesAcceptingAfterEachConnection(boolean usesStageLoop, long expectedPauseMicros) {
     EmbeddedChannel listener = new EmbeddedChannel();
     EmbeddedChannel connection = new EmbeddedChannel();
     connection.freezeTime();
@@ -30,7 +30,7 @@ class ConnectionLimiterTest {
         .pipeline()
         .addLast(
             new ConnectionLimiter(
-                (usesReplicaLoop ? connection : listener).eventLoop(), new RecordingDiagnostics()));
+                (usesStageLoop ? connection : listener).eventLoop(), new RecordingDiagnostics()));
 
     listener.writeInbound(connection);
 

@@ -25,7 +25,7 @@ final class ApiStageMutations {
             "api stage: progress is confirmed from the view alone",
             "core.api.read.ProgressReads",
             "var _ = state.requireConfiguration();",
-            "signAfterExecution(call, nonce, state.getExecutedHeight());",
+            "signAfterExecution(call, session, nonce, state.getExecutedHeight());",
             Detector.create("simulator.ApiLagTest", "confirmsNoProgressWhileOrderingIsStalled"),
             "BEHIND"),
         new Mutation(

@@ -20,7 +20,7 @@ public final class ReadQuota {
 
   private static final int MAX_HELD_BYTES = 4 << 20;
 
-  /** Ordering gets a turn of the API's thread after this many reads, even in a burst. */
+  /** Receipts get a turn of the API's thread after this many reads, even in a burst. */
   private static final int MAX_STARTS_PER_TURN = 16;
 
   final WorkerQueue workerQueue;

@@ -47,7 +47,11 @@ public final class ProofQueue {
 
   /** What the queues of one session share. */
   public record Context(
-      Outbox outbox, CheckpointCertifier certifier, EntryStore store, Scheduler scheduler) {}
+      Outbox outbox,
+      CheckpointCertifier certifier,
+      EntryStore store,
+      Scheduler scheduler,
+      Runnable onFirstRange) {}
 
   /** Chooses the thread of a step, and delivers its result on the API's thread. */
   public interface Prover {
@@ -64,6 +68,7 @@ public final class ProofQueue {
   private final CheckpointCertifier certifier;
   private final EntryStore store;
   private final Scheduler scheduler;
+  private final Runnable onFirstRange;
   private final Prover prover;
   private final Deque<PendingRange> ranges = new ArrayDeque<>();
 
@@ -76,6 +81,7 @@ public final class ProofQueue {
     this.certifier = context.certifier();
     this.store = context.store();
     this.scheduler = context.scheduler();
+    this.onFirstRange = context.onFirstRange();
     this.frameFactory = frameFactory;
     this.prover = prover;
   }
@@ -92,7 +98,9 @@ public final class ProofQueue {
   /** Does the same for a call that may fail as expired after {@code deadlineNanos}. */
   public boolean add(long callId, long position, long deadlineNanos) {
     PendingRange last = ranges.peekLast();
-    if (last != null && last.callId() == callId && last.end() == position) {
+    if (last == null) {
+      onFirstRange.run();
+    } else if (last.callId() == callId && last.end() == position) {
       ranges.removeLast();
       ranges.addLast(new PendingRange(callId, last.start(), position + 1, deadlineNanos));
       return true;
@@ -218,7 +226,7 @@ public final class ProofQueue {
       }
     }
     if (startsBelow(ranges, checkpoint.size())) {
-      // A backlog yields to ordering between steps.
+      // A backlog yields to other sessions between steps.
       var _ = scheduler.schedule(0, this::continueDelivery);
     } else {
       continueDelivery();

@@ -62,7 +62,7 @@ public final class DirectoryReads {
       entries.add(remaining.next());
       itemCount += entries.getLast().countItems();
     }
-    statements.replySignedOnWorker(
+    statements.replySigned(
         call,
         new DirectoryPage(
             state.getClusterId(),

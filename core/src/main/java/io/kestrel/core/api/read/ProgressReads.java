@@ -4,7 +4,7 @@ import io.kestrel.core.api.call.Call;
 import io.kestrel.core.api.call.CallException;
 import io.kestrel.core.api.call.ExecutedState;
 import io.kestrel.core.api.call.Failures;
-import io.kestrel.core.api.session.Permissions;
+import io.kestrel.core.api.session.ClientSession;
 import io.kestrel.core.stage.ApiToOrdering;
 import io.kestrel.protocol.api.ConfirmProgress;
 import io.kestrel.protocol.api.ErrorCode;
@@ -38,8 +38,8 @@ public final class ProgressReads {
     this.steps = steps;
   }
 
-  public void confirmProgress(Call call, Permissions permissions) {
-    permissions.requireAny(call).countProgressCall();
+  public void confirmProgress(Call call, ClientSession session) {
+    session.getPermissions().requireAny(call).countProgressCall();
     ConfirmProgress request = call.getFrame().getConfirmProgress();
     Hash nonce = Call.decodeField("nonce", request.getNonce(), Hash::decode);
     var _ = state.requireConfiguration();
@@ -53,11 +53,11 @@ public final class ProgressReads {
             throw new CallException(
                 ErrorCode.BEHIND, "this replica holds no chain of its cluster; ask again");
           }
-          signAfterExecution(call, nonce, height);
+          signAfterExecution(call, session, nonce, height);
         });
   }
 
-  private void signAfterExecution(Call call, Hash nonce, long height) {
+  private void signAfterExecution(Call call, ClientSession session, Hash nonce, long height) {
     steps.awaitCondition(
         call,
         () -> state.getExecutedHeight() >= height,
@@ -67,15 +67,23 @@ public final class ProgressReads {
                 ErrorCode.BEHIND,
                 "this replica has executed its cluster's height=%d, expected at least height=%d; ask again"
                     .formatted(state.getExecutedHeight(), height)),
-        () ->
-            statements.replySigned(
-                call,
-                new ProgressStatement(
-                    state.getClusterId(),
-                    state.getEpoch(),
-                    nonce,
-                    state.getSize(),
-                    /* isDrained= */ true,
-                    /* isMonotonic= */ false)));
+        () -> {
+          // Only the signature is a read, so the wait above occupies no slot of the session's
+          // queue.
+          call.setQuota(session.getPermissions().requireAny(call).sharedReads);
+          session.reads.addRead(call, () -> signProgress(call, nonce));
+        });
+  }
+
+  private void signProgress(Call call, Hash nonce) {
+    statements.replySigned(
+        call,
+        new ProgressStatement(
+            state.getClusterId(),
+            state.getEpoch(),
+            nonce,
+            state.getSize(),
+            /* isDrained= */ true,
+            /* isMonotonic= */ false));
   }
 }

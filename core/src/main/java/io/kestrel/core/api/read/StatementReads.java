@@ -200,12 +200,8 @@ public final class StatementReads {
     return Optional.of(new PastBalance(account, balance, heldAmount, position));
   }
 
+  /** Encodes and signs on a worker, in the turn of the call's quota. */
   void replySigned(Call call, Statement statement) {
-    call.reply(createAnswerTask(statement).get().toBuilder());
-  }
-
-  /** For a statement whose encoding would delay the API's thread. */
-  void replySignedOnWorker(Call call, Statement statement) {
     steps.runOnWorker(call, createAnswerTask(statement), answer -> call.reply(answer.toBuilder()));
   }
 

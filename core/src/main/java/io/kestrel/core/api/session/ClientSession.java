@@ -13,6 +13,7 @@ import io.kestrel.protocol.api.ProvenEntries;
 import io.kestrel.protocol.api.ServerFrame;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The state of one client stream. {@code CallRouter} gives its frames their meaning. */
@@ -36,14 +37,16 @@ public final class ClientSession {
 
   private final EntryStore store;
   private int unauthenticatedTicks;
-  private int elapsedTicks;
+  private long intervalStartTick;
   private int intervalTicks;
 
+  /** {@code onRangeQueued} is told whenever an empty queue of proofs gets a range. */
   public ClientSession(
       Outbox outbox,
       SessionCredentials credentials,
       CheckpointCertifier certifier,
       EntryStore store,
+      Consumer<ClientSession> onRangeQueued,
       Environment environment) {
     this.outbox = outbox;
     this.credentials = credentials;
@@ -54,10 +57,10 @@ public final class ClientSession {
     Function<ProvenEntries, ServerFrame.Builder> feedFrame =
         entries -> ServerFrame.newBuilder().setFeed(entries);
     ProofQueue.Context context =
-        new ProofQueue.Context(outbox, certifier, store, environment.scheduler());
+        new ProofQueue.Context(
+            outbox, certifier, store, environment.scheduler(), () -> onRangeQueued.accept(this));
     // A client can ask for these any number of times, or delay its receipts until each needs a
-    // block
-    // from the disk, so they take its holder's turns at a worker.
+    // block from the disk, so they take its holder's turns at a worker.
     ProofQueue.Prover chargedProver =
         (_, work) -> {
           Principal holder = credentials.findHolder();
@@ -134,18 +137,20 @@ public final class ClientSession {
     resumeQueues();
   }
 
-  /** Counts a tick, and returns whether the interval that the last state announced has ended. */
-  public boolean countTick() {
-    return ++elapsedTicks >= intervalTicks;
+  /** Returns the tick that ends the interval which the last state announced. */
+  public long getDueTick() {
+    return intervalStartTick + intervalTicks;
   }
 
   /** Applies the timeouts to the ticks that have elapsed, and starts the next interval. */
-  public void startInterval(int tickCount) {
+  public void startInterval(long tick, int tickCount) {
+    int elapsedTicks = intervalTicks == 0 ? 0 : (int) (tick - intervalStartTick);
+    intervalStartTick = tick;
+    intervalTicks = tickCount;
     outbox.onTicks(elapsedTicks, credentials::hasActivePrincipal);
     resumeQueues();
     unauthenticatedTicks = credentials.isEmpty() ? unauthenticatedTicks + elapsedTicks : 0;
-    elapsedTicks = 0;
-    intervalTicks = tickCount;
+
     if (unauthenticatedTicks > MAX_UNAUTHENTICATED_TICKS) {
       outbox.closeWithFailure(
           ErrorCode.UNAUTHENTICATED, "the session has had no valid principal for 60 s");
