@@ -48,6 +48,13 @@ final class HandoverMutations {
             createDetector("replicasProtectAClientThatDoesNotCheckTheHistory"),
             "silence"),
         new Mutation(
+            "an old disk counts as a copy of the history",
+            "core.health.HealthMonitor",
+            "!hasReachedPeers",
+            "false",
+            Detector.create("simulator.ReadinessTest", "oldDiskLacksHistoryBeforeItHasAGap"),
+            "problem"),
+        new Mutation(
             "a restart forgets the departure",
             "core.execution.sync.StateSync",
             "handover.onRestored();",

@@ -91,7 +91,9 @@ class CertifiedRunTest extends MembershipScenario {
           } else if (transmission.getMessage() instanceof SyncRequest.GetRunPartition request) {
             fetchedRuns.add(request.run());
           }
-          if (isForged || !(transmission.getMessage() instanceof SyncResponse.Entries)) {
+          // So short a history could arrive before the joiner needs any run.
+          if ((isForged && !fetchedRuns.isEmpty())
+              || !(transmission.getMessage() instanceof SyncResponse.Entries)) {
             transmission.deliver();
           }
         });

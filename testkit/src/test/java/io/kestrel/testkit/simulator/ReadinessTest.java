@@ -51,6 +51,26 @@ class ReadinessTest extends ArchiveScenarioSteps {
   }
 
   @Test
+  void oldDiskLacksHistoryBeforeItHasAGap() {
+    startSmallNetwork(4);
+    SimulatedReplica voter = listFollowers(FRANKFURT).getFirst();
+    SimulatedDisk oldDisk = voter.getDisk().copy();
+    growHistory();
+    interceptor.setRule(
+        transmission -> {
+          if (!(transmission.getMessage() instanceof SyncResponse.Chunk)) {
+            transmission.deliver();
+          }
+        });
+
+    voter.restartOnDisk(oldDisk);
+    simulation.runFor(TIME_TO_VOTE);
+
+    assertThat(getSyncStatus(voter).missingEntryCount()).isZero();
+    assertThat(findProblem(getLeader(FRANKFURT))).as("problem").startsWith("HISTORY_AT_RISK");
+  }
+
+  @Test
   void backfillingVoterServesButIsNotReady() {
     SimulatedReplica voter = startWithBackfillingVoter(4);
 
