@@ -39,7 +39,6 @@ public final class CutExecutor {
   private final Scheduler scheduler;
   private final Diagnostics diagnostics;
   private final List<ExecutionListener> listeners = new ArrayList<>();
-  private final List<BooleanSupplier> pauseConditions = new ArrayList<>();
 
   /** The cuts that wait for the end of a pause. Ordering's window bounds them. */
   private final Deque<CommittedCut> waitingCuts = new ArrayDeque<>();
@@ -54,7 +53,7 @@ public final class CutExecutor {
 
   private long restoreCount;
   private long lastProgressNanos;
-  private boolean isStarted;
+  private BooleanSupplier pauseCondition = () -> false;
   private boolean isPollScheduled;
 
   public CutExecutor(
@@ -76,20 +75,15 @@ public final class CutExecutor {
 
   /**
    * Defers each cut while {@code condition} holds. The replica keeps voting, and the unexecuted
-   * batches throttle its banks.
+   * batches throttle its banks. Called after the replay of the log, during which no timer runs.
    */
-  public void addPauseCondition(BooleanSupplier condition) {
-    pauseConditions.add(condition);
+  public void setPauseCondition(BooleanSupplier condition) {
+    pauseCondition = condition;
   }
 
-  /** Enables the pause conditions. Called after the replay of the log, in which no timer runs. */
-  public void start() {
-    isStarted = true;
-  }
-
-  /** Returns whether execution waits for a pause condition, which is no fault of any peer. */
+  /** Returns whether execution waits for the pause condition, which is no fault of any peer. */
   public boolean isPaused() {
-    return isStarted && pauseConditions.stream().anyMatch(BooleanSupplier::getAsBoolean);
+    return pauseCondition.getAsBoolean();
   }
 
   /** Returns the state after the last whole cut. */

@@ -15,6 +15,7 @@ import io.kestrel.core.stage.PeerSnapshot;
 import io.kestrel.core.stage.StageId;
 import io.kestrel.core.stage.StageLinks;
 import io.kestrel.core.stage.StagePort;
+import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.request.KnownPeers;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.List;
@@ -29,6 +30,7 @@ final class ExecutionStage {
   final DivergenceMonitor divergence;
 
   private final ReplicatedState state;
+  private final ReplicaStorage storage;
   private final Scheduler scheduler;
   private final KnownPeers peers;
   private final StagePort<PeerControl> peerControl;
@@ -41,7 +43,7 @@ final class ExecutionStage {
       ReplicaContext context, Environment environment, ReplicatedState state, Runnable stopApi) {
     this.state = state;
     this.stopApi = stopApi;
-    state.executor.addPauseCondition(context.storage()::hasWriteBacklog);
+    this.storage = context.storage();
     this.scheduler = environment.scheduler();
     StageLinks links = context.links();
     peerControl =
@@ -129,7 +131,7 @@ final class ExecutionStage {
   }
 
   void start() {
-    state.executor.start();
+    state.executor.setPauseCondition(storage::hasWriteBacklog);
     sync.start();
     divergence.start();
     statusPublisher.publishStatus();

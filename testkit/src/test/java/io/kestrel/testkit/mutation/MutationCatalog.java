@@ -39,6 +39,7 @@ final class MutationCatalog {
             IdentityMutations.listMutations(),
             BankMoveMutations.listMutations(),
             ApiStageMutations.listMutations(),
+            ExecutionStageMutations.listMutations(),
             listSavedDataMutations(),
             listRequestMutations(),
             listDivergenceMutations(),
@@ -257,7 +258,7 @@ long getAcceptedHeight(int clusterId, CutId term) {
             MERGE_MODEL,
             "P[25]: "),
         new Mutation(
-            "cuts sent beyond one that may end the network epoch",
+            "void cuts sent ahead of a result",
             "core.merge.CutDispatcher",
             "!inFlightCuts.getLast().hasCommands()",
             "true",

@@ -11,6 +11,7 @@ import io.kestrel.core.divergence.StateReport;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.stage.StageId;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.store.ReplicaStorage;
@@ -144,6 +145,32 @@ class DivergenceTest {
     isDownloadBlocked.set(false);
     simulation.runUntil("the adoption", () -> replica.getRepairCount() == 1, TIMEOUT);
     checkRecovery(simulation, replica);
+  }
+
+  @Test
+  void divergedReplicaSignsNothingWhenItsStalledApiResumes() {
+    Simulation simulation = startTraffic(new Simulation(SimulationSettings.create(3, 4)));
+    SimulatedReplica replica = simulation.getReplicas(0).getLast();
+    Set<Topic> sentTopics = EnumSet.noneOf(Topic.class);
+    replica.setHooks(
+        createSendFilter(
+            topic -> {
+              sentTopics.add(topic);
+              return topic != Topic.BULK_SYNC;
+            }));
+    restartFromCorruptedSnapshot(simulation, replica, StateCorruption.values()[0]);
+    Cancellable stall = replica.stallStage(StageId.API);
+    simulation.runUntil(
+        "the replica stops voting",
+        () -> getDivergence(replica) == DivergenceStatus.DIVERGED,
+        DETECTION_TIMEOUT);
+
+    sentTopics.clear();
+    stall.cancel();
+    simulation.runFor(Duration.ofMillis(100));
+
+    assertThat(sentTopics).doesNotContain(Topic.AGREEMENT, Topic.CHECKPOINTS, Topic.ATTESTATIONS);
+    assertThat(openSession(replica)).singleElement().asString().contains("CATCHING_UP", "diverged");
   }
 
   @Test

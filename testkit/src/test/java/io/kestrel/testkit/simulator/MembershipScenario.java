@@ -206,7 +206,7 @@ abstract class MembershipScenario {
     return learner;
   }
 
-  private void installHooks(SimulatedReplica replica) {
+  void installHooks(SimulatedReplica replica) {
     replica.setHooks(
         new ServerHooks() {
           @Override

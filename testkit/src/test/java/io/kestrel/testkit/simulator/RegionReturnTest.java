@@ -382,12 +382,21 @@ class RegionReturnTest extends MembershipScenario {
     SimulatedReplica restarted = listFollowers(SAO_PAULO).getFirst();
     IndexState.truncateIndex(
         restarted.getStorage().idIndex(), restarted.getReplica().getLedger().getSize());
+    // Certified runs would close the first gap without any backfill.
+    installHooks(restarted);
+    interceptor.setRule(
+        transmission -> {
+          if (!(transmission.getMessage() instanceof SyncRequest.GetRunManifest)) {
+            transmission.deliver();
+          }
+        });
     restartReplica(restarted);
     runAbsence(Duration.ofSeconds(70), isolateRegion());
     saveTransfer(SAO_PAULO);
 
     assertThat(restarted.getReplica().getStateSync().getIndexCoverage().isOwnClusterComplete())
         .isFalse();
+    interceptor.clearRule();
     backfillFault.cancel();
     simulation.finish(TIMEOUT);
   }
