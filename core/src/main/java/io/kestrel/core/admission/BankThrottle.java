@@ -166,12 +166,8 @@ public final class BankThrottle {
   }
 
   /** Records an executed batch of any chain. */
-  public void recordExecuted(long height, Payload payload, boolean isOwn) {
-    long sizeBytes = 0;
-    for (MarkedRequest marked : payload.requests()) {
-      sizeBytes += marked.request().getSizeBytes();
-    }
-    trafficShare.recordBatch(sizeBytes, isOwn, scheduler.getMonotonicNanos());
+  public void recordExecuted(long height, long requestSizeBytes, boolean isOwn) {
+    trafficShare.recordBatch(requestSizeBytes, isOwn, scheduler.getMonotonicNanos());
     while (isOwn && !batches.isEmpty() && batches.getFirst().height() <= height) {
       UnorderedBatch batch = batches.removeFirst();
       for (int bankId : batch.usage().bytesByBankId.keySet()) {

@@ -18,6 +18,9 @@ public final class ChainLink {
   /** Encoded, because the collector would copy four objects per request in every pause. */
   byte @Nullable [] cachedPayload;
 
+  /** Whether another thread may read the record at {@link #location}, which must then stay. */
+  boolean isPinned;
+
   ChainLink(
       ChainTip tip,
       LogLocation location,

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -246,20 +247,33 @@ public final class ChainStore {
 
   /** Returns the payload of a batch above its chain's base, reading the log if it is not cached. */
   public Payload loadPayload(ChainLink link) {
-    return ByteReader.decode(loadPayloadBytes(link), Payload::decode);
+    if (link.cachedPayload != null) {
+      return ByteReader.decode(link.cachedPayload, Payload::decode);
+    }
+    return readBatch(link.getHeader(), link.getLocation()).decodePayload();
   }
 
-  /** Returns the encoding of that payload, which nobody may modify. */
-  public byte[] loadPayloadBytes(ChainLink link) {
-    return link.cachedPayload != null ? link.cachedPayload : readBatch(link).getPayloadBytes();
+  /**
+   * Returns a thread-safe form of {@link #loadPayload}, which is valid until the batch is pruned.
+   */
+  public Supplier<Payload> preparePayloadRead(ChainLink link) {
+    byte[] cached = link.cachedPayload;
+    if (cached != null) {
+      return () -> ByteReader.decode(cached, Payload::decode);
+    }
+    link.isPinned = true;
+    BatchHeader header = link.getHeader();
+    LogLocation location = link.getLocation();
+    return () -> readBatch(header, location).decodePayload();
   }
 
-  private Batch readBatch(ChainLink link) {
-    Batch batch = log.readBatch(link.getLocation());
+  /** Thread-safe. */
+  private Batch readBatch(BatchHeader header, LogLocation location) {
+    Batch batch = log.readBatch(location);
     if (batch == null) {
       throw new InvariantViolation(
           "the log record of clusterId=%d height=%d is damaged; restart the replica to fetch it again"
-              .formatted(link.getHeader().clusterId(), link.getHeader().height()));
+              .formatted(header.clusterId(), header.height()));
     }
     return batch;
   }
@@ -313,14 +327,16 @@ public final class ChainStore {
             .orElse(0);
     for (Chain chain : chains.values()) {
       if (chain.getLastLink().getLocation().address() < newestAddress) {
-        chain.listUnexecutedLinks().forEach(this::copyBatch);
+        chain.listUnexecutedLinks().stream()
+            .filter(link -> !link.isPinned)
+            .forEach(this::copyBatch);
       }
     }
   }
 
   private void copyBatch(ChainLink link) {
-    link.setLocation(
-        log.appendBatch(CertifiedBatch.create(link.getTip().certificate(), readBatch(link))));
+    Batch batch = readBatch(link.getHeader(), link.getLocation());
+    link.setLocation(log.appendBatch(CertifiedBatch.create(link.getTip().certificate(), batch)));
   }
 
   /** Returns the lowest log address of the covered batches that remain. */

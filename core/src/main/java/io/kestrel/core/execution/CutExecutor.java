@@ -13,7 +13,6 @@ import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.batch.Payload;
-import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
@@ -232,8 +231,7 @@ public final class CutExecutor {
     if (header.height() != parent.header().height() + 1) {
       throw new InvariantViolation("%s does not follow %s".formatted(header, parent.header()));
     }
-    Payload payload =
-        ledger.removeVoidRequests(ByteReader.decode(batch.payloadBytes(), Payload::decode));
+    Payload payload = ledger.removeVoidRequests(batch.payload().get());
     if (payload.startsTermHistory() && termHistory.isEmpty()) {
       termHistory = TermHistory.startAt(point.cut());
     }

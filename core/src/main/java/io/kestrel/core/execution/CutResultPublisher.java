@@ -7,6 +7,7 @@ import io.kestrel.core.stage.IndexCoverage;
 import io.kestrel.core.stage.OrderingView;
 import io.kestrel.core.stage.StagePort;
 import io.kestrel.protocol.batch.BatchHeader;
+import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * execution stage. It must follow the listeners that update the coverage and the history status.
  */
 public final class CutResultPublisher implements ExecutionListener {
+  private final int ownClusterId;
   private final CutExecutor executor;
   private final Supplier<IndexCoverage> coverage;
   private final Supplier<HistoryStatus> history;
@@ -26,10 +28,12 @@ public final class CutResultPublisher implements ExecutionListener {
   private @Nullable OrderingView lastView;
 
   public CutResultPublisher(
+      int ownClusterId,
       CutExecutor executor,
       Supplier<IndexCoverage> coverage,
       Supplier<HistoryStatus> history,
       StagePort<CutResultReceiver> ordering) {
+    this.ownClusterId = ownClusterId;
     this.executor = executor;
     this.coverage = coverage;
     this.history = history;
@@ -38,7 +42,13 @@ public final class CutResultPublisher implements ExecutionListener {
 
   @Override
   public void onBatchExecuted(BatchHeader header, Payload payload, long firstPosition) {
-    batches.add(new CutResult.ExecutedBatch(header, payload, firstPosition));
+    long requestSizeBytes = 0;
+    for (MarkedRequest marked : payload.requests()) {
+      requestSizeBytes += marked.request().getSizeBytes();
+    }
+    Payload retained =
+        header.clusterId() == ownClusterId ? payload : payload.withRequests(List.of());
+    batches.add(new CutResult.ExecutedBatch(header, retained, requestSizeBytes, firstPosition));
   }
 
   @Override

@@ -270,29 +270,32 @@ public final class CutDispatcher implements ChainListener {
   private void sendCut(Cut cut) {
     List<CommittedCut.CoveredBatch> batches = new ArrayList<>();
     boolean hasCommands = false;
+    long sizeBytes = 0;
     for (Map.Entry<Integer, Long> sent : sentHeights.entrySet()) {
       Chain chain = chains.getChain(sent.getKey());
       long coveredHeight = cut.getCoveredHeight(chain.getClusterId());
       for (long height = sent.getValue() + 1; height <= coveredHeight; height++) {
-        batches.add(loadBatch(chain.getLink(height)));
+        ChainLink link = chain.getLink(height);
+        batches.add(createCoveredBatch(link));
+        sizeBytes += link.getLocation().payloadSizeBytes();
         hasCommands |= getCommandHeights(chain.getClusterId()).contains(height);
         sent.setValue(height);
       }
     }
     CommittedCut committed = new CommittedCut(restoreCount, cut.id(), cut.header(), batches);
-    long sizeBytes = committed.getPayloadSizeBytes();
+
     inFlightCuts.addLast(new InFlightCut(cut.id(), sizeBytes, hasCommands));
     inFlightBytes += sizeBytes;
     execution.send(receiver -> receiver.accept(committed));
   }
 
-  private CommittedCut.CoveredBatch loadBatch(ChainLink link) {
+  private CommittedCut.CoveredBatch createCoveredBatch(ChainLink link) {
     boolean isTimed =
         link.getHeader().clusterId() == chains.getOwnClusterId() && !link.isRestored();
     return new CommittedCut.CoveredBatch(
         link.getHeader(),
         link.getTip().certificate(),
-        chains.loadPayloadBytes(link),
+        chains.preparePayloadRead(link),
         isTimed ? link.getArrivalNanos() : null);
   }
 

@@ -455,7 +455,7 @@ public final class RequestPool implements ChainListener {
       }
     }
     boolean isOwn = header.clusterId() == chains.getOwnClusterId();
-    throttle.recordExecuted(header.height(), payload, isOwn);
+    throttle.recordExecuted(header.height(), batch.requestSizeBytes(), isOwn);
     if (isOwn) {
       recentIds.recordExecuted(header.height(), payload, batch.firstPosition());
       admission.removeExecuted(header.height());

@@ -105,7 +105,8 @@ public final class CutPipeline {
             views.refreshView(view);
           }
         });
-    CutResultPublisher publisher = new CutResultPublisher(executor, coverage, history, results);
+    CutResultPublisher publisher =
+        new CutResultPublisher(chains.getOwnClusterId(), executor, coverage, history, results);
     executor.addListener(publisher);
     return publisher;
   }

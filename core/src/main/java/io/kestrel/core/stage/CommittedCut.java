@@ -3,7 +3,9 @@ package io.kestrel.core.stage;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.Certificate;
 import io.kestrel.protocol.batch.CutId;
+import io.kestrel.protocol.batch.Payload;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,26 +22,18 @@ public record CommittedCut(
    * One batch of a cut.
    *
    * @param certificate null if only a hash proves the batch
-   * @param payloadBytes never modified, so that ordering may keep them too
+   * @param payload decodes ordering's cached copy, or reads the log. One cut can cover the backlogs
+   *     of all chains, which need not fit in memory together.
    * @param arrivalNanos when a batch of the own chain was certified; null for another chain's, or
    *     for one from the log
    */
-  @SuppressWarnings("ArrayRecordComponent")
   public record CoveredBatch(
       BatchHeader header,
       @Nullable Certificate certificate,
-      byte[] payloadBytes,
+      Supplier<Payload> payload,
       @Nullable Long arrivalNanos) {}
 
   public CommittedCut {
     batches = List.copyOf(batches);
-  }
-
-  public long getPayloadSizeBytes() {
-    long sizeBytes = 0;
-    for (CoveredBatch batch : batches) {
-      sizeBytes += batch.payloadBytes().length;
-    }
-    return sizeBytes;
   }
 }

@@ -33,9 +33,12 @@ public sealed interface CutResult {
   /**
    * One batch of a cut.
    *
-   * @param payload without its void requests
+   * @param payload without its void requests; of another chain, without any, since one cut can
+   *     cover the backlogs of all chains
+   * @param requestSizeBytes of the requests that executed
    * @param firstPosition the position of its first transfer that is not a duplicate; the others
    *     follow it without a gap
    */
-  record ExecutedBatch(BatchHeader header, Payload payload, long firstPosition) {}
+  record ExecutedBatch(
+      BatchHeader header, Payload payload, long requestSizeBytes, long firstPosition) {}
 }

@@ -39,7 +39,15 @@ final class ExecutionStageMutations {
             "new Installation(point.cut(), committedCut, onExecuted)",
             "new Installation(point.cut(), views.getExecutedCut(), onExecuted)",
             createDetector("installationWaitsForAllHeldCutsAndForNoLaterOne"),
-            "to contain exactly"));
+            "to contain exactly"),
+        new Mutation(
+            "execution stage: a batch in flight moves in the log",
+            "core.chain.ChainStore",
+            "link.isPinned = true;",
+            "",
+            Detector.create(
+                "ordering.ReplicaLogTest", "batchThatExecutionIsAboutToReadKeepsItsRecord"),
+            "is damaged"));
   }
 
   private static Detector createDetector(String methodName, Object... arguments) {

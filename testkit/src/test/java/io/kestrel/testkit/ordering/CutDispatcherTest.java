@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.core.execution.ExecutionListener;
 import io.kestrel.core.merge.CutDispatcher;
+import io.kestrel.core.stage.CutResult;
 import io.kestrel.core.stage.ExecutionPoint;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.ChainHeights;
@@ -71,6 +72,24 @@ class CutDispatcherTest {
     assertThat(countUndeliveredCuts())
         .isEqualTo(expectedCount)
         .isLessThan(CutDispatcher.MAX_IN_FLIGHT_COUNT);
+  }
+
+  @Test
+  void executionReadsAnUncachedPayloadFromTheLog() {
+    appendCut(harness, createLargePayload());
+    harness.chains.releasePayload(harness.chains.getChain(0).getLink(1));
+    List<Long> requestSizesBytes = new ArrayList<>();
+    harness.setResultListener(
+        result ->
+            ((CutResult.Executed) result)
+                .batches()
+                .forEach(batch -> requestSizesBytes.add(batch.requestSizeBytes())));
+
+    harness.pipeline.executeAll();
+
+    List<MarkedRequest> requests = createLargePayload().requests();
+    assertThat(requestSizesBytes)
+        .containsExactly((long) requests.size() * requests.getFirst().request().getSizeBytes());
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.core.chain.Chain;
+import io.kestrel.core.chain.ChainLink;
 import io.kestrel.core.chain.LogLocation;
 import io.kestrel.core.chain.ReplicaLog;
 import io.kestrel.core.store.WriteAheadLog;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class ReplicaLogTest {
@@ -114,6 +116,22 @@ class ReplicaLogTest {
 
     assertThat(harness.log.readBatch(first)).isNull();
     assertThat(harness.getTipHeader(0)).isEqualTo(locked.getHeader());
+  }
+
+  @Test
+  void batchThatExecutionIsAboutToReadKeepsItsRecord() {
+    appendBatches(1, 1);
+    ChainLink link = harness.chains.getChain(1).getLink(1);
+    Payload expected = harness.chains.loadPayload(link);
+    harness.chains.releasePayload(link);
+    Supplier<Payload> payload = harness.chains.preparePayloadRead(link);
+    appendBatches(0, BATCH_COUNT);
+
+    harness.chains.prune(
+        ChainHeights.create(new TreeMap<>(Map.of(0, BATCH_COUNT - 1L))), _ -> false);
+    harness.runDiskTasks();
+
+    assertThat(payload.get().toBytes()).isEqualTo(expected.toBytes());
   }
 
   @Test

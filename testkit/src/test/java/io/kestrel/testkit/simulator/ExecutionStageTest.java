@@ -22,10 +22,11 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ExecutionStageTest extends MembershipScenario {
   private static final Duration MAX_STAGE_DELAY = Duration.ofMillis(300);
 
-  /** Singapore and the coordinator commit further cuts of the old network epoch meanwhile. */
+  /** Among five regions, each accepts further cuts before it learns that the last has committed. */
   @Test
   void stalledExecutionSkipsTheVoidCutsAfterARetirement() {
-    startNetwork(4, 4, 4);
+    startNetwork(4, 4, 4, 4, 4);
+    simulation.getBanks().startTraffic(200);
     simulation.runFor(Duration.ofSeconds(2));
     SimulatedReplica stalled = listFollowers(SINGAPORE).getFirst();
     Cancellable stall = stalled.stallStage(StageId.EXECUTION);
