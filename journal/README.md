@@ -26,6 +26,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 ## Global order and exchange
 
 - [Cuts instead of rounds](cuts-instead-of-rounds.md)
+- [The execution stage](execution-stage.md)
 - [Acceptors: rules, argument and models](acceptors.md)
 - [How batches cross between regions](wide-area-payloads.md)
 - [Hand-over and repair in the exchange](exchange-repair.md)

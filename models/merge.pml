@@ -1,5 +1,5 @@
 /*
- * The merge: the rules of MergeRules, CommitTracker and CutExecutor. See docs/protocol.md.
+ * The merge: the rules of MergeRules, CommitTracker and CutDispatcher. See docs/protocol.md.
  *
  * A cluster is one participant, since its headers are certified. The model allows more than the
  * implementation does: a header may import any header of each other chain, or none, and may move to
@@ -305,7 +305,7 @@ inline countAcceptances() {
   }
 }
 
-/* CutExecutor: of any two cuts that are executed, one is an ancestor of the other. */
+/* CutDispatcher: of any two cuts that are executed, one is an ancestor of the other. */
 inline executeCut() {
   acceptedCut = cut;
   do
