@@ -64,6 +64,10 @@ final class FailureDetector {
   private long viewStartNanos;
   private long progressNanos;
   private long proposalNanos;
+
+  /** The time of the proposal, or the last later one at which no progress was expected. */
+  private long roundStartNanos;
+
   private long activityNanos;
   private long meanRoundNanos;
   private boolean proposalReceived;
@@ -203,6 +207,7 @@ final class FailureDetector {
     if (!proposalReceived) {
       proposalReceived = true;
       proposalNanos = scheduler.getMonotonicNanos();
+      roundStartNanos = proposalNanos;
     }
   }
 
@@ -243,7 +248,7 @@ final class FailureDetector {
 
   void onCommit() {
     long nowNanos = scheduler.getMonotonicNanos();
-    long roundNanos = proposalReceived ? nowNanos - proposalNanos : 0;
+    long roundNanos = proposalReceived ? nowNanos - roundStartNanos : 0;
     long slowRoundNanos = getTimeoutNanos() / SLOW_ROUND_DIVISOR + getRoundDelayNanos();
     if (proposalReceived) {
       meanRoundNanos +=
@@ -270,6 +275,7 @@ final class FailureDetector {
     long nowNanos = scheduler.getMonotonicNanos();
     if (!progressExpected) {
       progressNanos = nowNanos;
+      roundStartNanos = nowNanos;
     }
     if (awaitingAnnouncement && nowNanos - viewStartNanos >= getAnnouncementTimeoutNanos()) {
       return "it has not entered its view";

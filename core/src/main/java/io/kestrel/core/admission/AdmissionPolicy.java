@@ -72,6 +72,15 @@ public final class AdmissionPolicy {
   }
 
   /**
+   * Returns whether a correct leader may leave out the request. A suspension's grace period starts
+   * when each replica executes it, so the leader's may have ended before this one's.
+   */
+  public boolean mayLeaderOmit(RequestHeader request) {
+    Bank bank = views.getLedger().findBank(request.bankId());
+    return bank == null || bank.suspended() || findSigningKey(request) == null;
+  }
+
+  /**
    * Returns whether the version of {@code request} is known to be valid after the own chain's tip.
    * Between a migration's certification and its execution, that holds only for another migration.
    */

@@ -94,16 +94,25 @@ public final class WriteAvailability {
           chain.getConfiguration().getQuorumSize());
     }
     // Ordering a batch takes two further agreements: the cut's and its acceptance's.
-    long unorderedNanos = getUnorderedNanos() - Math.min(2 * delayNanos, MAX_QUORUM_DELAY_NANOS);
+    long uncommittedNanos = dispatcher.getUncommittedNanos();
+    long unorderedNanos = uncommittedNanos - Math.min(2 * delayNanos, MAX_QUORUM_DELAY_NANOS);
     if (unorderedNanos > unorderedTimeoutNanos
-        || (getUnorderedNanos() > quorumTimeoutNanos
+        || (uncommittedNanos > quorumTimeoutNanos
             && isCutOff(chain, /* allowsLateImports= */ unorderedNanos <= quorumTimeoutNanos))) {
       return Refusal.create(
           RefusalCode.NOT_ORDERED,
           "clusterId=%d is at height=%d, but a majority of clusters has ordered only height=%d",
           chain.getClusterId(),
           chain.getHeight(),
-          views.getExecutedHeight(chain.getClusterId()));
+          dispatcher.getCommittedHeight(chain.getClusterId()));
+    }
+    if (dispatcher.getExecutionLagNanos() > unorderedTimeoutNanos) {
+      return Refusal.create(
+          RefusalCode.NOT_READY,
+          "this replica's execution is behind by lagMillis=%d, expected at most %d; use another"
+              + " replica",
+          TimeUnit.NANOSECONDS.toMillis(dispatcher.getExecutionLagNanos()),
+          TimeUnit.NANOSECONDS.toMillis(unorderedTimeoutNanos));
     }
     return null;
   }

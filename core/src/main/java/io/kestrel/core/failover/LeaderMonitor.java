@@ -3,6 +3,7 @@ package io.kestrel.core.failover;
 import io.kestrel.consensus.LeaderTimeouts;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.command.StateCapacity;
+import io.kestrel.core.merge.CutDispatcher;
 import io.kestrel.core.merge.MergePlan;
 import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.proposal.BatchBuilder;
@@ -20,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * Detects a leader that certifies batches but leaves out or delays what this voter holds. The
  * engine itself detects one that certifies nothing.
  *
- * <p>Its limits follow the engine's {@link LeaderTimeouts}, and have no backoff of their own.
+ * <p>Its limits follow the engine's {@link LeaderTimeouts}, and have no backoff of their own. What
+ * this voter expects depends on its view, so it counts the leader's delays only up to {@link
+ * CutDispatcher#getViewTimeNanos}.
  */
 public final class LeaderMonitor implements LeaderObserver {
 
@@ -36,6 +39,7 @@ public final class LeaderMonitor implements LeaderObserver {
   private static final double MIN_RATE_BEHIND_CLOCKS = 0.95;
 
   private final BatchBuilder builder;
+  private final CutDispatcher dispatcher;
   private final RequestPool requests;
   private final StateCapacity stateCapacity;
   private final EpochChangeRules epochChanges;
@@ -59,12 +63,14 @@ public final class LeaderMonitor implements LeaderObserver {
 
   public LeaderMonitor(
       BatchBuilder builder,
+      CutDispatcher dispatcher,
       RequestPool requests,
       StateCapacity stateCapacity,
       EpochChangeRules epochChanges,
       ReplicaSettings settings,
       Scheduler scheduler) {
     this.builder = builder;
+    this.dispatcher = dispatcher;
     this.requests = requests;
     this.stateCapacity = stateCapacity;
     this.epochChanges = epochChanges;
@@ -99,15 +105,16 @@ public final class LeaderMonitor implements LeaderObserver {
     // leader neither for a slow agreement, nor when this replica is cut off or behind.
     long builtAfterNanos =
         chain.getLink(Math.max(chain.getHeight() - 1, chain.getBaseHeight())).getArrivalNanos();
+    long judgedNanos = Math.min(builtAfterNanos, dispatcher.getViewTimeNanos());
     long omissionLimitNanos = timeouts.scaleLimit(settings.leaderTimeoutNanos());
-    if (builtAfterNanos - omissionLimitNanos > Math.max(recordNanos, leaderStartNanos)) {
+    if (judgedNanos - omissionLimitNanos > Math.max(recordNanos, leaderStartNanos)) {
       return "it leaves out a request, a control record or a change of epoch";
     }
-    if (builtAfterNanos - omissionLimitNanos - builder.getFullImportIntervalNanos()
+    if (judgedNanos - omissionLimitNanos - builder.getFullImportIntervalNanos()
         > Math.max(expectedImportsNanos, leaderStartNanos)) {
       return "it leaves out imports " + expectedImports;
     }
-    if (requests.takeWindowViolation()) {
+    if (requests.takeWindowViolation(dispatcher.getExecutionLagNanos())) {
       return "it ignores the back-pressure windows";
     }
     if (stateCapacity.takeCensorship()) {
@@ -176,7 +183,7 @@ public final class LeaderMonitor implements LeaderObserver {
     long limitNanos =
         timeouts.scaleLimit(builder.getLatenessToleranceNanos() * 6 / 5)
             + timeouts.roundDelayNanos();
-    if (batchDueNanos < scheduler.getMonotonicNanos() - limitNanos) {
+    if (batchDueNanos < dispatcher.getViewTimeNanos() - limitNanos) {
       slowSampleCount++;
     }
     sampleCount++;

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -69,6 +70,7 @@ public final class HealthMonitor {
   private final StoreStalls stores;
   private final ChainStore chains;
   private final ViewHolder views;
+  private final LongSupplier executionLagNanos;
   private final PeerDirectory directory;
   private final Supplier<@Nullable OrderingStatus> orderingStatus;
   private final LongConsumer pressureListener;
@@ -95,6 +97,7 @@ public final class HealthMonitor {
       StoreStalls stores,
       ChainStore chains,
       ViewHolder views,
+      LongSupplier executionLagNanos,
       PeerDirectory directory,
       Supplier<@Nullable OrderingStatus> orderingStatus,
       LongConsumer pressureListener,
@@ -105,6 +108,7 @@ public final class HealthMonitor {
     this.stores = stores;
     this.chains = chains;
     this.views = views;
+    this.executionLagNanos = executionLagNanos;
     this.directory = directory;
     this.orderingStatus = orderingStatus;
     this.environment = environment;
@@ -173,12 +177,12 @@ public final class HealthMonitor {
     sample.maxLagNanos = Math.max(sample.maxLagNanos, lagNanos);
     // A process that has just started loads classes and catches up, which is no fault.
     // Neither is the backlog of a region that returns.
-    long pauseNanos =
-        sampleCount < SampleWindow.SAMPLE_COUNT || chains.isOwnRegionReturning() ? 0 : lagNanos;
-    sample.totalLagNanos += pauseNanos;
+    boolean isCatchingUp = sampleCount < SampleWindow.SAMPLE_COUNT || chains.isOwnRegionReturning();
+    sample.totalLagNanos += isCatchingUp ? 0 : lagNanos;
+    long delayNanos = isCatchingUp ? 0 : Math.max(lagNanos, executionLagNanos.getAsLong());
     stores.onTick();
-    // Both delay receipts already, so the roles should not wait for the diagnosis.
-    if (pauseNanos >= directory.scaleInterval(PAUSED_SAMPLE_LAG_NANOS)
+    // These delay receipts already, so the roles should not wait for the diagnosis.
+    if (delayNanos >= directory.scaleInterval(PAUSED_SAMPLE_LAG_NANOS)
         || stores.isExecutionBlocked()) {
       boolean isReported = impairment.isImpaired();
       impairment.recordSymptom(Scheduler.TICK_NANOS + 2 * directory.getEventLoopLagNanos());

@@ -65,6 +65,9 @@ public final class CutDispatcher implements ChainListener {
   private final Deque<Cut> unsentCuts = new ArrayDeque<>();
   private final Deque<InFlightCut> inFlightCuts = new ArrayDeque<>();
 
+  /** When each cut in flight, and then each unsent one, was found to be committed. */
+  private final Deque<Long> commitNanos = new ArrayDeque<>();
+
   /** By cluster ID, the heights of the unexecuted batches that have commands. */
   private final Map<Integer, NavigableSet<Long>> commandHeights = new HashMap<>();
 
@@ -111,6 +114,19 @@ public final class CutDispatcher implements ChainListener {
   /** Returns the age of the own chain's oldest certified batch that has not executed, or 0. */
   public long getUnexecutedNanos() {
     return getAgeOfChildNanos(views.getExecutedHeight(chains.getOwnClusterId()));
+  }
+
+  /**
+   * Returns the time up to which the view has every cut that this replica has found committed.
+   * Peers may have acted on newer state, so only their actions before that time can be judged.
+   */
+  public long getViewTimeNanos() {
+    return commitNanos.isEmpty() ? scheduler.getMonotonicNanos() : commitNanos.getFirst();
+  }
+
+  /** Returns how long the oldest committed cut has waited for its result, or 0. */
+  public long getExecutionLagNanos() {
+    return commitNanos.isEmpty() ? 0 : scheduler.getMonotonicNanos() - commitNanos.getFirst();
   }
 
   /** Returns whether an own batch has waited longer for a cut than in any healthy network. */
@@ -174,6 +190,7 @@ public final class CutDispatcher implements ChainListener {
     InvariantViolation.check(
         executed.id().equals(point.cut()), "executed %s, expected %s", point.cut(), executed.id());
     inFlightBytes -= executed.sizeBytes();
+    commitNanos.removeFirst();
     if (endsNetworkEpoch) {
       InvariantViolation.check(inFlightCuts.isEmpty(), "a void cut follows %s", point.cut());
       continueFrom(point);
@@ -245,6 +262,7 @@ public final class CutDispatcher implements ChainListener {
         return;
       }
       unsentCuts.addLast(incompleteCuts.removeFirst());
+      commitNanos.addLast(scheduler.getMonotonicNanos());
       committedCut = cut.id();
       committedHeights.replaceAll(
           (clusterId, height) -> Math.max(height, cut.getCoveredHeight(clusterId)));
@@ -304,6 +322,7 @@ public final class CutDispatcher implements ChainListener {
     point.chains().forEach(chain -> chains.advanceTo(chain.header(), chain.nextConfiguration()));
     incompleteCuts.clear();
     unsentCuts.clear();
+    commitNanos.clear();
     committedCut = point.cut();
     committedHeights = point.getHeights();
     sentHeights = point.getHeights();

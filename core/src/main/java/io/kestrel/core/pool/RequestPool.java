@@ -370,7 +370,10 @@ public final class RequestPool implements ChainListener {
             Math.max(
                 pending.arrivalNanos, throttle.getReleaseNanos(pending.getBankId(), following));
 
-        if (dueNanos < oldestNanos && isAwaitingBatch(pending) && !isExpired(pending)) {
+        if (dueNanos < oldestNanos
+            && isAwaitingBatch(pending)
+            && !isExpired(pending)
+            && !(following && admission.mayLeaderOmit(pending.request.getHeader()))) {
           dueNanos = Math.max(dueNanos, readBudget.getReleaseNanos(pending, following));
           dueNanos = Math.max(dueNanos, deadlineRelease.applyAsLong(pending));
           oldestNanos = Math.min(oldestNanos, dueNanos);
@@ -382,8 +385,12 @@ public final class RequestPool implements ChainListener {
 
   /**
    * Returns whether the leader has ignored the back-pressure windows since the last true result.
+   * While execution lags, this replica counts bytes that the leader has rightly released.
    */
-  public boolean takeWindowViolation() {
+  public boolean takeWindowViolation(long executionLagNanos) {
+    if (executionLagNanos >= Scheduler.TICK_NANOS) {
+      throttle.clearExcess();
+    }
     return throttle.takeViolation(router.getWaitToleranceNanos());
   }
 

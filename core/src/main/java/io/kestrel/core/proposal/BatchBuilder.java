@@ -287,9 +287,9 @@ public final class BatchBuilder {
         && (plan.urgent() || getOldestRequestNanos(chain) != Long.MAX_VALUE);
   }
 
-  boolean hasUnexecutedRecords(Chain chain) {
+  boolean hasUncommittedRecords(Chain chain) {
     return chain.getLastLink().getLastLedgerHeight()
-        > views.getExecutedHeight(chain.getClusterId());
+        > dispatcher.getCommittedHeight(chain.getClusterId());
   }
 
   /** Returns the longest time for which a correct leader delays work after its previous batch. */
@@ -331,7 +331,7 @@ public final class BatchBuilder {
 
   /** Returns whether the chain has long been unordered, and no majority of chains is advancing. */
   private boolean isIsolated(Chain own) {
-    if (own.getHeight() - views.getExecutedHeight(own.getClusterId())
+    if (own.getHeight() - dispatcher.getCommittedHeight(own.getClusterId())
         < MAX_UNORDERED_HEARTBEAT_COUNT) {
       return false;
     }

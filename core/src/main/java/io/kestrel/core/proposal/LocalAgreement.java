@@ -81,6 +81,9 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
   /** The view whose proposal {@link #validation} checks. */
   private long validationView;
 
+  /** When {@link #validation} or {@link #storage} last took a proposal. */
+  private long proposalArrivalNanos;
+
   private long batchTimerNanos;
   private long lastSyncNanos;
   private long proposalDueNanos = Long.MAX_VALUE;
@@ -298,7 +301,9 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
 
   @Override
   public boolean isProgressExpected() {
-    return builder.isProgressExpected(getOwnChain());
+    // A proposal that may be waiting for this replica's execution shows no fault of the leader.
+    return builder.isProgressExpected(getOwnChain())
+        && !((validation.isWaiting() || storage.isWaiting()) && isExecutionBehindProposal());
   }
 
   @Override
@@ -311,10 +316,30 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
     PublicKey leader = Objects.requireNonNull(findLeader());
     fetcher.requireImports(batch.getHeader(), leader);
     validationView = Objects.requireNonNull(engine).getStatus().view();
+    proposalArrivalNanos = scheduler.getMonotonicNanos();
+    startValidation(batch, leader, startStageTimer(TimedStep.VALIDATION, onValid), onInvalid);
+  }
+
+  /** A failure counts only once execution has reached what the leader may have built on. */
+  private void startValidation(
+      Batch batch, PublicKey leader, Runnable onValid, Consumer<String> onInvalid) {
     validation.start(
         validator.createCheck(getOwnChain(), batch, leader),
-        startStageTimer(TimedStep.VALIDATION, onValid),
-        onInvalid);
+        onValid,
+        reason -> {
+          if (isExecutionBehindProposal()) {
+            validation.start(
+                () -> !isExecutionBehindProposal(),
+                () -> startValidation(batch, leader, onValid, onInvalid),
+                onInvalid);
+          } else {
+            onInvalid.accept(reason);
+          }
+        });
+  }
+
+  private boolean isExecutionBehindProposal() {
+    return validator.getViewTimeNanos() < proposalArrivalNanos;
   }
 
   @Override
@@ -323,6 +348,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
     lastStoredBatch = batch;
     requests.recordProposal(batch.getHeader().height());
     fetcher.requireImports(batch.getHeader(), Objects.requireNonNull(findLeader()));
+    proposalArrivalNanos = scheduler.getMonotonicNanos();
     storage.start(() -> validator.holdsImports(batch.getHeader()), onStored, _ -> {});
   }
 
@@ -456,7 +482,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
 
   /**
    * A silent leader relays neither cuts nor requests, so its followers may see no work. They also
-   * expect a proposal while the chain has unexecuted records, which at worst costs a status query.
+   * expect a proposal while the chain has uncommitted records, which at worst costs a status query.
    */
   private void expectProposal(Chain chain) {
     if (proposalDueNanos != Long.MAX_VALUE) {
@@ -464,7 +490,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
     }
     long nowNanos = scheduler.getMonotonicNanos();
     long latestNanos = chain.getLastLink().getArrivalNanos() + builder.getMaxDelayNanos();
-    if (builder.hasUnexecutedRecords(chain)) {
+    if (builder.hasUncommittedRecords(chain)) {
       proposalDueNanos = Math.max(nowNanos, latestNanos);
     } else if (nowNanos >= latestNanos && builder.hasWork(chain)) {
       proposalDueNanos = nowNanos;

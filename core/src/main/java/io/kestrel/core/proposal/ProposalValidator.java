@@ -161,6 +161,11 @@ public final class ProposalValidator {
     };
   }
 
+  /** See {@link CutDispatcher#getViewTimeNanos}. */
+  long getViewTimeNanos() {
+    return dispatcher.getViewTimeNanos();
+  }
+
   /** Sets the task that runs when a waiting check may be able to continue. */
   void setChangeListener(Runnable listener) {
     attestations.setChangeListener(listener);

@@ -124,7 +124,13 @@ final class Ordering {
             directory,
             () -> pacer.getIntervalNanos() - pacer.getBaseIntervalNanos(),
             environment);
-    checker = new RequestChecker<>(signing, idIndex, storage.entries(), environment);
+    checker =
+        new RequestChecker<>(
+            signing,
+            idIndex,
+            storage.entries(),
+            state.dispatcher::getExecutionLagNanos,
+            environment);
     peerClockBounds =
         new PeerClockBounds(chains, directory, environment.network(), environment.scheduler());
     regionClocks =
@@ -282,6 +288,7 @@ final class Ordering {
         acceptanceGate,
         new LeaderMonitor(
             builder,
+            state.dispatcher,
             requests,
             controlRecords.getStateCapacity(),
             epochChanges,

@@ -16,7 +16,10 @@ import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.stage.CutResult;
 import io.kestrel.core.stage.StageId;
+import io.kestrel.core.stage.StagePort;
 import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.core.store.TransferIdIndex;
+import io.kestrel.core.verification.IdIndexClient;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
@@ -69,6 +72,15 @@ final class OrderingStage {
             storage,
             environment);
 
+    StagePort<TransferIdIndex> idLookups =
+        context
+            .links()
+            .createPort(
+                "id_lookups",
+                StageId.ORDERING,
+                StageId.EXECUTION,
+                IdIndexClient.MAX_UNDELIVERED_LOOKUP_COUNT);
+    idLookups.bind(sync.getIdIndex());
     ownChain =
         new Ordering(
             signing,
@@ -77,7 +89,8 @@ final class OrderingStage {
             storage,
             state,
             exchange,
-            sync.getIdIndex(),
+            new IdIndexClient(
+                sync.getIdIndex(), idLookups, environment.scheduler(), environment.diagnostics()),
             readiness,
             membership::areEndedKeysErased);
     health =
@@ -87,6 +100,7 @@ final class OrderingStage {
             new StoreStalls(storage),
             state.chains,
             state.views,
+            state.dispatcher::getExecutionLagNanos,
             state.directory,
             ownChain.agreement::findStatus,
             ownChain.pacer::recordCpuPressure,

@@ -50,12 +50,12 @@ public interface TransferIdIndex {
   /** Returns each key's position, or one of the constants. Blocks; called by a worker. */
   long[] findPositions(List<TransferKey> keys);
 
-  /** Keeps look-ups of the bank's keys fast, even if this replica makes none for now. */
+  /** Keeps look-ups of the bank's keys fast, even if none is made for now. Thread-safe. */
   default void expectLookups(int bankId) {}
 
   /**
    * Replaces the {@link #UNRESOLVED} elements of {@code positions}, for the {@code keys} of one
-   * bank. Called on the replica thread.
+   * bank. Called on the stage that owns this object.
    *
    * @param isNeeded returns false once nothing will read the result
    * @param onFinished runs later, exactly once. After a timeout, some elements are still

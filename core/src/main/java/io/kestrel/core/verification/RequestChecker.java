@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -64,8 +65,12 @@ public final class RequestChecker<T extends RequestCheck> {
   private record Lookup(long[] positions, List<TransferKey> keys) {}
 
   public RequestChecker(
-      SigningContext signing, TransferIdIndex index, EntryStore store, Environment environment) {
-    this.returnChecker = new ReturnChecker(store, index, environment);
+      SigningContext signing,
+      TransferIdIndex index,
+      EntryStore store,
+      LongSupplier executionLagNanos,
+      Environment environment) {
+    this.returnChecker = new ReturnChecker(store, index, executionLagNanos, environment);
     this.signing = signing;
     this.index = index;
     this.scheduler = environment.scheduler();

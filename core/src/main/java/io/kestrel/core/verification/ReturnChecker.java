@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,12 +35,15 @@ final class ReturnChecker {
   /** The delay doubles, so a replica that lags behind the bank's reads has 2.5 s to catch up. */
   private static final int MAX_RETRY_COUNT = 7;
 
+  /** How much later than a bank this replica may learn that a cut is committed. */
+  private static final long COMMIT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   enum Cause {
     /** The entries contradict the return. */
     MISSTATEMENT,
     /** This replica has executed no such entry. It may lag, or the entry may not exist. */
     NOT_EXECUTED,
-    /** The entry or its key is in a part of the history that this replica cannot read now. */
+    /** This replica cannot read the entry or its key now, for a gap or its execution's lag. */
     HISTORY_GAP
   }
 
@@ -47,12 +51,18 @@ final class ReturnChecker {
 
   private final EntryStore store;
   private final TransferIdIndex index;
+  private final LongSupplier executionLagNanos;
   private final Scheduler scheduler;
   private final Workers workers;
 
-  ReturnChecker(EntryStore store, TransferIdIndex index, Environment environment) {
+  ReturnChecker(
+      EntryStore store,
+      TransferIdIndex index,
+      LongSupplier executionLagNanos,
+      Environment environment) {
     this.store = store;
     this.index = index;
+    this.executionLagNanos = executionLagNanos;
     this.scheduler = environment.scheduler();
     this.workers = environment.workers();
   }
@@ -81,6 +91,7 @@ final class ReturnChecker {
     private final List<Transfer> returns;
     private final BooleanSupplier isNeeded;
     private final Consumer<Optional<Mismatch>> onChecked;
+    private final long startNanos = scheduler.getMonotonicNanos();
     private int verifiedCount;
     private int retryCount;
 
@@ -159,10 +170,16 @@ final class ReturnChecker {
     private void applyResult(Optional<Mismatch> mismatch) {
       if (mismatch.isEmpty() && ++verifiedCount < returns.size()) {
         startAttempt();
-      } else if (mismatch.isPresent()
-          && mismatch.get().cause() == Cause.NOT_EXECUTED
-          && retryCount < MAX_RETRY_COUNT) {
+      } else if (mismatch.isEmpty() || mismatch.get().cause() != Cause.NOT_EXECUTED) {
+        onChecked.accept(mismatch);
+      } else if (retryCount < MAX_RETRY_COUNT) {
         scheduler.schedule(RETRY_DELAY_NANOS << retryCount++, this::startAttempt);
+      } else if (executionLagNanos.getAsLong()
+          > scheduler.getMonotonicNanos() - startNanos - COMMIT_DELAY_NANOS) {
+        // A cut from the time of the request has yet to execute, so neither bank nor peer is at
+        // fault.
+        onChecked.accept(
+            Optional.of(new Mismatch(mismatch.get().description(), Cause.HISTORY_GAP)));
       } else {
         onChecked.accept(mismatch);
       }

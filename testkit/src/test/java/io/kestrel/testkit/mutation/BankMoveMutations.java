@@ -11,8 +11,8 @@ final class BankMoveMutations {
         new Mutation(
             "move: a request of an earlier home generation executes",
             "ledger.LedgerReader",
-            "request.getHeader().getHomeGeneration() < bank.homeGeneration()",
-            "request.getHeader().clusterId() != bank.homeClusterId()",
+            "request.getHomeGeneration() < bank.homeGeneration()",
+            "request.clusterId() != bank.homeClusterId()",
             Detector.create(
                 "simulator.BankMoveTest",
                 "dropsARequestThatExecutesAfterItsBankHasMovedAwayAndBack"),

@@ -38,6 +38,7 @@ final class MutationCatalog {
             ArchiveMutations.listMutations(),
             IdentityMutations.listMutations(),
             BankMoveMutations.listMutations(),
+            OrderingViewMutations.listMutations(),
             ApiStageMutations.listMutations(),
             ExecutionStageMutations.listMutations(),
             listSavedDataMutations(),

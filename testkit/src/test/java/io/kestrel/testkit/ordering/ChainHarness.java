@@ -72,7 +72,9 @@ public final class ChainHarness {
   private final Deque<Runnable> diskTasks = new ArrayDeque<>();
   private final CutResultPublisher publisher;
   private Consumer<CutResult> resultListener = _ -> {};
-  private boolean isIndexComplete = true;
+
+  /** The index's coverage, which reaches the view with the next result. */
+  boolean isIndexComplete = true;
 
   /** Starts from the genesis, and replays the log on {@code disk}. */
   public ChainHarness(Genesis genesis, int clusterId, SimulatedDisk disk) {

@@ -23,6 +23,7 @@ import io.kestrel.core.runtime.Workers.Pool;
 import io.kestrel.core.stage.CutResult;
 import io.kestrel.core.stage.Refusal;
 import io.kestrel.core.stage.RefusalCode;
+import io.kestrel.core.stage.StageId;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.core.verification.CheckerSelection;
 import io.kestrel.core.verification.ClusterCoverage;
@@ -137,6 +138,56 @@ class RequestPoolTest {
     assertThat(selectRequests())
         .containsExactly(new MarkedRequest(request, BitSet.valueOf(new long[] {0b10})));
     assertThat(submit(request).positions).containsExactly(harness.ledger.getSize() - 1);
+  }
+
+  /** Interleaves a batch's certification, execution and result with the steps of a check. */
+  @ParameterizedTest
+  @CsvSource({
+    "0,0,1", "0,0,2", "0,0,3", "0,1,1", "0,1,2", "0,1,3", "0,2,2", "0,2,3", "0,3,3", "1,1,2",
+    "1,1,3", "1,2,2", "1,2,3", "1,3,3", "2,2,3", "2,3,3"
+  })
+  void marksAnIdAsDuplicateHoweverExecutionLags(
+      int certificationIndex, int executionIndex, int resultIndex) {
+    Deque<Runnable> executionInbox = new ArrayDeque<>();
+    Deque<Runnable> orderingInbox = new ArrayDeque<>();
+    harness.links.start(
+        stage -> (stage == StageId.EXECUTION ? executionInbox : orderingInbox)::add);
+    Transfer recorded = createTransfer();
+    Request request = signRequest(BANK, List.of(createTransfer(), recorded));
+    List<Runnable> steps =
+        new ArrayList<>(List.of(() -> submit(request), this::runLookups, workers::deliverResults));
+    steps.add(resultIndex, () -> ManualWorkers.runAll(orderingInbox));
+    steps.add(executionIndex, () -> ManualWorkers.runAll(executionInbox));
+    steps.add(
+        certificationIndex,
+        () -> {
+          certifyRequest(signRequest(BANK, List.of(recorded)));
+          certify(Payload.EMPTY);
+          harness.dispatcher.dispatchCuts();
+        });
+
+    steps.forEach(Runnable::run);
+
+    assertThat(harness.views.getExecutedHeight(0)).isEqualTo(harness.chains.getHeight(0));
+    assertThat(selectRequests())
+        .as("the marks of the resent ID")
+        .containsExactly(new MarkedRequest(request, BitSet.valueOf(new long[] {0b10})));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "300, false"})
+  void unexecutedBytesCountAgainstTheLeaderOnlyWithoutOwnLag(long lagMillis, boolean isViolation) {
+    IntStream.range(0, 160).forEach(_ -> certifyRequest(createRequest(BANK, 512)));
+    long delayNanos = TimeUnit.MILLISECONDS.toNanos(300);
+    events.schedule(delayNanos, () -> {});
+    while (events.runNext(delayNanos)) {
+      // The excess must outlast its grace period.
+    }
+    certifyRequest(createRequest(BANK, 512));
+
+    assertThat(pool.takeWindowViolation(TimeUnit.MILLISECONDS.toNanos(lagMillis)))
+        .as("the violation")
+        .isEqualTo(isViolation);
   }
 
   @Test
@@ -518,7 +569,8 @@ class RequestPoolTest {
     RequestPool created =
         new RequestPool(
             getVoterKey(0),
-            new RequestChecker<>(signing, new LocalIndex(), harness.storage.entries(), environment),
+            new RequestChecker<>(
+                signing, new LocalIndex(), harness.storage.entries(), () -> 0, environment),
             harness.chains,
             harness.views,
             new AdmissionPolicy(0, harness.views, scheduler),

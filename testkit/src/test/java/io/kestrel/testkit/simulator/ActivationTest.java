@@ -3,6 +3,7 @@ package io.kestrel.testkit.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.stage.StageId;
 import io.kestrel.ledger.ClusterStatus;
 import io.kestrel.ledger.Withdrawals;
 import io.kestrel.protocol.command.MemberOperation;
@@ -99,6 +100,34 @@ class ActivationTest extends ReviewScenario {
     partitions.getFirst().cancel();
 
     assertThat(simulation.await("its result", cancellation, TIMEOUT)).isEqualTo(ResultCode.OK);
+    simulation.finish(TIMEOUT);
+    assertThat(getEpoch(SAO_PAULO)).isZero();
+    assertThat(getEventCount("view_changed")).isZero();
+  }
+
+  /** The cancellation is committed and sent to execution, but no voter has its result. */
+  @Test
+  void committedCancellationPreventsTheActivationWhileExecutionStalls() {
+    startNetwork(4, 4, 4);
+    SimulatedReplica learner = admitUnreachableLearner(SAO_PAULO);
+    simulation.runFor(Duration.ofSeconds(3));
+    List<Cancellable> stalls =
+        simulation.getReplicas(SAO_PAULO).stream()
+            .map(member -> member.stallStage(StageId.EXECUTION))
+            .toList();
+    simulation.getOperator().selectRegion(FRANKFURT);
+    var cancellation =
+        simulation
+            .getOperator()
+            .submit(
+                new Scope.RegionScope(SAO_PAULO),
+                List.of(new MemberOperation.CancelChange(learner.getName())));
+    assertThat(simulation.await("its result", cancellation, TIMEOUT)).isEqualTo(ResultCode.OK);
+
+    learner.setApiReachable(true);
+    simulation.runFor(LONG_WAIT);
+    stalls.forEach(Cancellable::cancel);
+
     simulation.finish(TIMEOUT);
     assertThat(getEpoch(SAO_PAULO)).isZero();
     assertThat(getEventCount("view_changed")).isZero();

@@ -10,6 +10,7 @@ import io.kestrel.client.TransferReceipt;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.deadline.MajorityClock;
 import io.kestrel.core.deadline.RegionClocks;
+import io.kestrel.core.stage.StageId;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.ResultCode;
@@ -65,6 +66,28 @@ class LateRequestTest {
     CompletableFuture<Outcome> outcome = submitRequest(kind, reservation, deadline);
 
     assertFailsAfterResumption(outcome);
+  }
+
+  /** The home's view ends before the reservation, which must not count as closed there. */
+  @Test
+  void lateCommitFailsAtASlowHomeThatHasNotExecutedItsReservation() {
+    startNetwork(-8_000);
+    List<Cancellable> stalls =
+        simulation.getReplicas(homeId).stream()
+            .map(voter -> voter.stallStage(StageId.EXECUTION))
+            .toList();
+    Instant deadline = getTimeIn(1_200);
+    BankClient payer = simulation.getBanks().getClient(payerId);
+    TransferReceipt reservation =
+        awaitReceipt(payer.createReservation(createPayment(payerId, getHomeBankId()), deadline));
+    assertThat(reservation.getResult()).isEqualTo(ResultCode.RESERVED);
+    simulation.runFor(Duration.between(getTimeIn(0), deadline.plusMillis(5)));
+
+    CompletableFuture<Outcome> commit = getHomeBank().commitReservation(createId(), reservation, 1);
+    simulation.runFor(Duration.ofMillis(500));
+    stalls.forEach(Cancellable::cancel);
+
+    assertNotPaid(commit);
   }
 
   /** The chain's time runs at three quarters of real time, and not at all during the pause. */
