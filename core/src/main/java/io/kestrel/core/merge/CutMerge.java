@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Orders the chains by the coordinator's batches that a majority of clusters has accepted. */
 public final class CutMerge implements MergeProtocol {
-  private final CutDispatcher dispatcher;
   private final ViewHolder views;
   private final ImportRules importRules;
   private final TermRequestAge requestAge;
@@ -22,7 +21,6 @@ public final class CutMerge implements MergeProtocol {
   private @Nullable CutId votedCut;
 
   public CutMerge(ChainStore chains, CutDispatcher dispatcher, ViewHolder views) {
-    this.dispatcher = dispatcher;
     this.views = views;
     this.importRules = new ImportRules(chains);
     this.requestAge = new TermRequestAge(chains, views);
