@@ -97,7 +97,11 @@ public final class Replica {
     balanceIndex = storage.balanceIndex();
     network = new GatedNetwork(hostEnvironment.network());
     SampleWindow samples = new SampleWindow(hostEnvironment.diagnostics());
-    environment = hostEnvironment.withNetwork(network).withDiagnostics(samples);
+    environment =
+        hostEnvironment
+            .withWorkers(RelayingWorkers.create(StageId.ORDERING, links, hostEnvironment.workers()))
+            .withNetwork(network)
+            .withDiagnostics(samples);
     executionEnvironment = createEnvironment(StageId.EXECUTION);
     SignatureScheme scheme = environment.signatureScheme();
     SigningContext signing = new SigningContext(scheme, genesis.getNetworkId());
@@ -149,7 +153,9 @@ public final class Replica {
     StageRuntime runtime = runtimes.apply(stage);
     return new Environment(
         runtime.scheduler(),
-        runtime.workers(),
+        stage == StageId.EXECUTION
+            ? runtime.workers()
+            : RelayingWorkers.create(stage, links, runtime.workers()),
         new StageNetwork(stage, links, network, environment.diagnostics()),
         environment.random(),
         environment.signatureScheme(),

@@ -21,6 +21,10 @@ public record Environment(
     return new Environment(scheduler, workers, network, random, signatureScheme, newDiagnostics);
   }
 
+  public Environment withWorkers(Workers newWorkers) {
+    return new Environment(scheduler, newWorkers, network, random, signatureScheme, diagnostics);
+  }
+
   public Environment withNetwork(Network newNetwork) {
     return new Environment(scheduler, workers, newNetwork, random, signatureScheme, diagnostics);
   }

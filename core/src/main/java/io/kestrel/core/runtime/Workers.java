@@ -34,6 +34,15 @@ public interface Workers {
   <T> void submit(Pool pool, Supplier<T> task, Consumer<T> onResult);
 
   /**
+   * Runs {@code call} on the execution stage, which owns the readers of the archive. When it runs
+   * its argument, {@code onFinished} runs on the caller's stage. The default is for execution
+   * itself.
+   */
+  default void callExecution(Consumer<Runnable> call, Runnable onFinished) {
+    call.accept(onFinished);
+  }
+
+  /**
    * Returns how long the replica thread has waited for a core since the previous call, in percent
    * of the time for which it ran. Called on that thread.
    */

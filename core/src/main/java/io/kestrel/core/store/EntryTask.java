@@ -36,7 +36,10 @@ public final class EntryTask<T> {
 
   /** Completes the tasks that need a page. */
   public interface Loader {
-    /** Calls {@link #repeatTask} while a range is missing, and then {@code onFinished}. */
+    /**
+     * Calls {@link #repeatTask} while a range is missing, and then {@code onFinished}. Used on the
+     * execution stage.
+     */
     void completeTask(EntryTask<?> task, Runnable onFinished);
 
     /** Returns a page of one entry that the replica keeps for ever, or null. Thread-safe. */
@@ -86,7 +89,7 @@ public final class EntryTask<T> {
   /** Does what {@link Workers#submit} does. */
   public static <T> void submitTask(
       Workers workers, Workers.Pool pool, Supplier<T> work, Consumer<T> onResult) {
-    workers.submit(pool, () -> startTask(work), task -> task.awaitResult(onResult));
+    workers.submit(pool, () -> startTask(work), task -> task.awaitResult(workers, onResult));
   }
 
   /** Answers a store's read below its floor. Outside a task, the entries are missing. */
@@ -119,13 +122,14 @@ public final class EntryTask<T> {
     return required == null ? null : required.range;
   }
 
-  /** Called on the replica thread, where {@code onResult} runs at once or later. */
-  public void awaitResult(Consumer<T> onResult) {
+  /** Runs {@code onResult}, at once or later, on the calling stage, which owns {@code workers}. */
+  public void awaitResult(Workers workers, Consumer<T> onResult) {
     Runnable delivery = () -> onResult.accept(requireNonNull(result));
     if (required == null) {
       delivery.run();
     } else {
-      required.loader.completeTask(this, delivery);
+      Loader loader = required.loader;
+      workers.callExecution(onFinished -> loader.completeTask(this, onFinished), delivery);
     }
   }
 

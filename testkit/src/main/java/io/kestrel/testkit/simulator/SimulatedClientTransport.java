@@ -112,8 +112,9 @@ final class SimulatedClientTransport implements FrameTransport {
       }
       SessionAcceptor api = replica.getApi();
       Pipe downstream = new Pipe(replica.getHost(), host, process::runTask);
-      upstream = new Pipe(host, replica.getHost(), server.getStage(StageId.API)::runTask);
-      upstream.send(() -> session = api.openSession(createSink(downstream)));
+      SimulatedStage apiStage = server.getStage(StageId.API);
+      upstream = new Pipe(host, replica.getHost(), apiStage::runTask);
+      upstream.send(() -> session = api.openSession(createSink(apiStage, downstream)));
       poll(server, upstream, downstream);
     }
 
@@ -150,10 +151,11 @@ final class SimulatedClientTransport implements FrameTransport {
       }
     }
 
-    private FrameSink createSink(Pipe downstream) {
+    private FrameSink createSink(SimulatedStage apiStage, Pipe downstream) {
       return new FrameSink() {
         @Override
         public void send(ServerFrame frame) {
+          apiStage.checkCurrentStage("FrameSink.send");
           downstream.send(
               () -> {
                 if (!closed) {

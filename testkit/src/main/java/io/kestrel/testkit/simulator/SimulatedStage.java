@@ -3,6 +3,7 @@ package io.kestrel.testkit.simulator;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.stage.StageId;
 import io.kestrel.core.stage.StageRuntime;
+import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.testkit.simulator.SimulatedProcess.Task;
@@ -32,6 +33,7 @@ public final class SimulatedStage implements Scheduler, Workers, Executor {
   private final Deque<Runnable> inbox = new ArrayDeque<>();
   private long maxInboxDelayNanos = MAX_WAKEUP_NANOS;
   private long meanTaskNanos;
+  private int runningTaskCount;
   private boolean isBusy;
   private boolean isStalled;
   private boolean isDeliveryScheduled;
@@ -79,8 +81,24 @@ public final class SimulatedStage implements Scheduler, Workers, Executor {
         isBusy = true;
         events.schedule((long) (meanTaskNanos * random.nextExponential()), this::finishTask);
       }
-      process.runOnCore(runQueue.remove());
+      SimulatedProcess.Task task = runQueue.remove();
+      process.runOnCore(
+          new SimulatedProcess.Task(() -> runAction(task.action()), task.isContinuation()));
     }
+  }
+
+  private void runAction(Runnable action) {
+    runningTaskCount++;
+    try {
+      action.run();
+    } finally {
+      runningTaskCount--;
+    }
+  }
+
+  /** Fails if the caller runs on another stage, which would be a data race on a real server. */
+  void checkCurrentStage(String operation) {
+    InvariantViolation.check(runningTaskCount > 0, "%s ran outside its stage", operation);
   }
 
   private void finishTask() {

@@ -161,6 +161,7 @@ public final class WorkerQueue {
       archiveTaskCount++;
       next.task()
           .awaitResult(
+              environment.workers(),
               result -> {
                 deliverResult(result);
                 var _ =
