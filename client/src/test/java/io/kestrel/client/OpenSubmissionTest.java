@@ -227,6 +227,29 @@ class OpenSubmissionTest extends ScriptedTestBase {
     List.of(bank.submit(transfer), bank.resubmit(transfer)).forEach(this::assertUnknown);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void refusesConcurrentCallsOfANewIdTogether(boolean hasStateFile, boolean isReadable) {
+    BankClient bank =
+        openActiveBank(hasStateFile ? openSharingConnection() : openConnection(createBuilder()));
+    getHome().loseQuorum();
+    if (!isReadable) {
+      getHome().getVoters().forEach(ScriptedReplica::crash);
+    }
+    scheduler.advance(Duration.ofSeconds(10));
+    Function<BankClient, CompletableFuture<Outcome>> readForever = client -> new CompletableFuture<>();
+
+    for (CompletableFuture<Outcome> outcome :
+        List.of(
+            bank.submitAfterReads(List.of(transfer.id()), readForever),
+            bank.submitAfterReads(List.of(transfer.id()), readForever))) {
+      assertRefused(
+          outcome,
+          isReadable ? ErrorCode.NO_QUORUM : ErrorCode.UNREACHABLE,
+          Duration.ofMillis(500));
+    }
+  }
+
   @Test
   void refusesNewSubmissionsThatShareOnlySomeKeysTogether() {
     getHome().getVoters().forEach(ScriptedReplica::markBanksStartedMigrated);

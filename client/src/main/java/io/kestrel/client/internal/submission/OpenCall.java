@@ -124,26 +124,55 @@ public final class OpenCall {
     isResubmission = true;
   }
 
-  /** Returns whether another submission may record one of the keys. */
-  boolean mayBeRecorded() {
-    return keys.stream().map(this::createPlaceholder).anyMatch(reporter::mayBeRecorded);
+  /**
+   * Returns whether a request, of this client or another, may record one of the keys. Another open
+   * call has sent none, and would wait for this one in turn.
+   */
+  boolean mayBeSent() {
+    return keys.stream()
+        .map(this::createPlaceholder)
+        .anyMatch(placeholder -> reporter.mayBeRecorded(placeholder, id -> Integer.MAX_VALUE));
   }
 
   /**
    * Ends the call with {@code outcome}, unless it has submitted a key. A refusal is subject to the
    * rules of any other, and may become unknown.
    */
-  @SuppressWarnings("FutureReturnValueIgnored")
   public void endUnsent(Outcome outcome) {
-    List<Submission> placeholders;
-    synchronized (this) {
-      if (!holdsAllKeys()) {
-        return;
-      }
-      hasEndedUnsent = true;
-      placeholders = keys.stream().map(this::createPlaceholder).toList();
-      placeholders.forEach(reporter::addOutstanding);
-      releaseKeys(keys);
+    finishPlaceholders(replaceKeysByPlaceholders(), outcome);
+  }
+
+  /** Ends {@code calls}, which have the same keys, so that none prevents another's refusal. */
+  static void refuseTogether(List<OpenCall> calls, Outcome refusal) {
+    List<List<Submission>> placeholdersByCall =
+        calls.stream().map(OpenCall::replaceKeysByPlaceholders).toList();
+    List<Submission> placeholders = placeholdersByCall.stream().flatMap(List::stream).toList();
+    int endedCount = (int) placeholdersByCall.stream().filter(list -> !list.isEmpty()).count();
+    OutcomeReporter reporter = calls.get(0).reporter;
+    if (placeholders.stream().noneMatch(item -> reporter.mayBeRecorded(item, id -> endedCount))) {
+      placeholders.forEach(reporter::withdrawSubmission);
+    }
+    for (int index = 0; index < calls.size(); index++) {
+      calls.get(index).finishPlaceholders(placeholdersByCall.get(index), refusal);
+    }
+  }
+
+  /** Ends the call, and returns a submission for each key. Returns none if it has submitted one. */
+  private synchronized List<Submission> replaceKeysByPlaceholders() {
+    if (!holdsAllKeys()) {
+      return List.of();
+    }
+    hasEndedUnsent = true;
+    List<Submission> placeholders = keys.stream().map(this::createPlaceholder).toList();
+    placeholders.forEach(reporter::addOutstanding);
+    releaseKeys(keys);
+    return placeholders;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void finishPlaceholders(List<Submission> placeholders, Outcome outcome) {
+    if (placeholders.isEmpty()) {
+      return;
     }
     placeholders.forEach(placeholder -> placeholder.finish(outcome));
     List<CompletableFuture<Outcome>> results =

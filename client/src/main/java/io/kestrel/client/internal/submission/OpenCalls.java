@@ -1,5 +1,7 @@
 package io.kestrel.client.internal.submission;
 
+import java.util.stream.Collectors;
+import java.util.Map;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.internal.callback.Callbacks;
 import io.kestrel.client.internal.lookup.LookupResults;
@@ -31,6 +33,12 @@ public final class OpenCalls {
 
   private static final Outcome CLOSED_REFUSAL =
       new Outcome.Refused(Failures.CLOSED.getCode(), Failures.CLOSED.getMessage());
+
+  private record CallKeys(int bankId, List<UUID> keys) {
+    CallKeys(OpenCall call) {
+      this(call.getBank().getBankId(), call.getKeys());
+    }
+  }
 
   private final Scheduler scheduler;
   private final Router router;
@@ -103,7 +111,13 @@ public final class OpenCalls {
       lookedUpCalls.retainAll(calls);
       openCalls = List.copyOf(calls);
     }
-    sentIds.runLookupBatch(() -> Callbacks.runForEach(openCalls, this::checkCall));
+    Map<CallKeys, List<OpenCall>> callsByKeys =
+        openCalls.stream().filter(OpenCall::holdsAllKeys).collect(Collectors.groupingBy(CallKeys::new));
+    sentIds.runLookupBatch(
+        () ->
+            Callbacks.runForEach(
+                openCalls,
+                call -> checkCall(call, callsByKeys.getOrDefault(new CallKeys(call), List.of(call)))));
   }
 
   /** Refuses the calls that have submitted nothing. */
@@ -116,7 +130,8 @@ public final class OpenCalls {
     openCalls.forEach(call -> call.endUnsent(CLOSED_REFUSAL));
   }
 
-  private void checkCall(OpenCall call) {
+  /** {@code equalCalls} are the open calls with the keys of {@code call}, including that. */
+  private void checkCall(OpenCall call, List<OpenCall> equalCalls) {
     if (!call.holdsAllKeys()) {
       return;
     }
@@ -130,24 +145,24 @@ public final class OpenCalls {
     Failure cause = router.findBankWriteRefusal(call.getBank().getBankId());
     if (cause == null
         || nowNanos - call.getStartNanos() < MIN_REFUSAL_AGE_NANOS
-        || call.mayBeRecorded()) {
+        || call.mayBeSent()) {
       return;
     }
     Outcome refusal = new Outcome.Refused(cause.getCode(), cause.getMessage());
     if (!RefusalCheck.needsLookup(cause)) {
-      call.endUnsent(refusal);
+      OpenCall.refuseTogether(equalCalls, refusal);
     } else if (call.getKeys().size() <= AbsenceStatement.MAX_ID_COUNT && lookedUpCalls.add(call)) {
-      refuseIfAbsent(call, refusal);
+      refuseIfAbsent(call, equalCalls, refusal);
     }
   }
 
   /** The home's voters answer, and another client may have a key in one of its batches. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  private void refuseIfAbsent(OpenCall call, Outcome refusal) {
+  private void refuseIfAbsent(OpenCall call, List<OpenCall> equalCalls, Outcome refusal) {
     BankQueue bank = call.getBank();
     ClusterSession session = router.findBankSession(bank.getBankId());
     if (session == null || !session.isReadable()) {
-      call.endUnsent(refusal);
+      OpenCall.refuseTogether(equalCalls, refusal);
       return;
     }
     LookupResults results = new LookupResults();
@@ -159,7 +174,7 @@ public final class OpenCalls {
             (isDecided, failure) -> {
               if (results.getEntries().isEmpty()
                   && call.getKeys().stream().noneMatch(lookup::isPending)) {
-                call.endUnsent(refusal);
+                OpenCall.refuseTogether(equalCalls, refusal);
               } else {
                 call.markResubmission();
               }
