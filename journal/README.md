@@ -85,6 +85,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [What a refusal says of an ID](refusals-and-retries.md)
 - [One outcome under all of a payment's keys](payment-identity.md)
 - [One check of a bank's earlier history](former-keys.md)
+- [One UUID, as an ID and as a `TxId`](uuid-spellings.md)
 - [Payment identity in the gateway, the command line and the TypeScript client](identity-in-interfaces.md)
 - [The model test of payments fails on 0.4.0](payment-model-test.md)
 - [Reservations, groups and returns outside execution](settlement-interfaces.md)
@@ -240,6 +241,10 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [No group's file worked after a recovery](bugs/group-file-after-recovery.md)
 - [A reference of 32 hexadecimal digits turned conflicts into saved](bugs/hex-reference-hides-conflict.md)
 - [A `TxId` of 32 hexadecimal digits was paid twice](bugs/hexadecimal-txid-paid-twice.md)
+- [A UUID was paid as a `TxId`, and again with its hyphens](bugs/unhyphenated-txid-paid-twice.md)
+- [The resend of a committed reservation was rejected](bugs/settled-reservation-rejected.md)
+- [The manual's rule credited a reservation twice](bugs/matched-reservation-credited-twice.md)
+- [Two overlapping calls of one return were held through an outage](bugs/overlapping-returns-held-in-outage.md)
 - [A hung former bucket slowed the change of store](bugs/hung-bucket-slows-change.md)
 - [An archive that hung could not be replaced](bugs/hung-store-blocks-change.md)
 - [No scrub found damage in an ID run](bugs/id-runs-not-scrubbed.md)

@@ -470,7 +470,8 @@ class Iso20022Test {
   @Test
   void findsAHexadecimalTxIdThatTheFourthReleasePaidAsAnId() throws IOException {
     String digits = "c4".repeat(16);
-    PaymentKeys keys = requireNonNull(PaymentKeys.findFourthReleaseKeys(digits));
+    UUID uuid = PaymentKeys.findUuid(digits);
+    PaymentKeys keys = new PaymentKeys(uuid, PaymentKeys.findFirstReleaseKey(uuid));
     String body =
         "{'transfer_id':'%s','alternate_id':'%s','payer_account':100,'payee_account':200,'amount':'1','currency':'EUR'}"
             .formatted(keys.id(), keys.alternateId());
@@ -488,7 +489,8 @@ class Iso20022Test {
   @Test
   void migrationCommandLinksAHexadecimalIdOfTheFourthRelease() throws IOException {
     String digits = "d5".repeat(16);
-    PaymentKeys keys = requireNonNull(PaymentKeys.findFourthReleaseKeys(digits));
+    UUID uuid = PaymentKeys.findUuid(digits);
+    PaymentKeys keys = new PaymentKeys(uuid, PaymentKeys.findFirstReleaseKey(uuid));
     String payment =
         "transfer submit --from 400 --to 200 --amount 0.01 --currency EUR --id %s --alternate-id %s"
             .formatted(keys.id(), keys.alternateId());
@@ -1229,13 +1231,16 @@ class Iso20022Test {
             .getFirst();
     assertFile(1, message, 0, "ACSP", "--reserve-for=1h");
     waitForReply(payee, "/v1/reservations/" + position, "open");
-    assertPost(payee, "/match", message, 202, "ACSP");
+    assertPost(payer, "", message, 202, "ACSP");
+    assertPost(payee, "/match", message, 202, "PDNG");
 
     assertPost(payee, "", answer.replace("ACCP", firstCode), 200, expectedCodes);
     assertFile(2, answer.replace("ACCP", firstCode), 0, expectedCodes);
     assertPost(payee, "", answer.replace("ACCP", secondCode), expectedSecondStatus, expectedCodes);
     waitForReply(payer, "/v1/reservations/" + position, "reservation_position");
     assertPost(payer, "?reserve_for_ms=600000", message, expectedPayerStatus, expectedCodes);
+    assertPost(payer, "", message, expectedPayerStatus, expectedCodes);
+    assertFile(1, message, expectedPayerStatus == 200 ? 0 : 1, expectedCodes);
     assertPost(
         payer,
         "",
@@ -1245,6 +1250,62 @@ class Iso20022Test {
                 "<OrgnlTxId>" + listValues(message, "TxId").getFirst() + "</OrgnlTxId>"),
         expectedPayerStatus,
         expectedCodes);
+  }
+
+  @Test
+  void resendThatAsksForAReservationHasTheStatusOfItsPayment() throws IOException {
+    String message = createMessage("pacs008", UUID.randomUUID());
+    List<String> position = listValues(assertPost(payer, "", message, 200, "ACSC"), "ClrSysRef");
+
+    String report = assertPost(payer, "?reserve_for_ms=600000", message, 200, "ACSC");
+
+    assertThat(listValues(report, "ClrSysRef")).isEqualTo(position);
+    assertFile(1, message, 0, "ACSC", "--reserve-for=1h");
+    assertFile(1, message.replace("10.00", "11.00"), 1, "RJCT AM05", "--reserve-for=1h");
+  }
+
+  @Test
+  void resendWithoutTheReservationOptionAddsItsUetr() throws IOException {
+    UUID uetr = UUID.randomUUID();
+    String resend = addTransactionId(createMessage("pacs008", uetr), "RESERVED-FIRST");
+    assertFile(1, resend.replaceAll("<UETR>.*", ""), 0, "ACSP", "--reserve-for=1h");
+
+    assertPost(payer, "", resend, 202, "ACSP");
+
+    assertPost(payer, "", createMessage("pacs028", uetr), 202, "ACSP");
+    assertPost(payer, "", createMessage("pacs008", uetr), 202, "ACSP");
+    assertPost(payer, "", resend.replace("Chidi", "Ngozi"), 409, "RJCT AM05");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ACCP,200,ACSC", "RJCT,422,RJCT MS03"})
+  void onlyTheCommitOfAReservationIsACredit(String code, int expectedStatus, String expectedCodes)
+      throws IOException {
+    UUID uetr = UUID.randomUUID();
+    String message = createMessage("pacs009", uetr);
+    assertFile(1, message, 0, "ACSP", "--reserve-for=1h");
+
+    assertThat(assertPost(payee, "/match", message, 202, "PDNG")).doesNotContain("ClrSysRef");
+    assertThat(assertFile(2, message, 1, "PDNG", "--match")).doesNotContain("ClrSysRef");
+    assertThat(findCreditPositions(message)).isEmpty();
+
+    String answer = createMessage("pacs002", uetr).replace("ACCP", code);
+    String report = assertPost(payee, "", answer, 200, expectedCodes);
+
+    List<String> positions = expectedStatus == 200 ? listValues(report, "ClrSysRef") : List.of();
+    String match = assertPost(payee, "/match", message, expectedStatus, expectedCodes);
+    assertThat(listValues(match, "ClrSysRef")).isEqualTo(positions);
+    assertThat(findCreditPositions(message)).isEqualTo(positions);
+  }
+
+  private List<String> findCreditPositions(String message) throws IOException {
+    UUID key = PaymentKeys.deriveFromTransactionId(listValues(message, "TxId").getFirst());
+    ClientProfile profile = ClientProfile.read(network.getProfileFile(2));
+    try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT)) {
+      return connection.openBank(2, 0, profile.readSigner()).findCredit(1, key).join().value().stream()
+          .map(credit -> Long.toString(credit.getPosition()))
+          .toList();
+    }
   }
 
   @Test

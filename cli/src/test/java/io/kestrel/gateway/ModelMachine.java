@@ -1,5 +1,6 @@
 package io.kestrel.gateway;
 
+import java.util.regex.Matcher;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -118,18 +119,28 @@ final class ModelMachine implements AutoCloseable {
             ? PaymentKeys.parseId(form.id())
             : PaymentKeys.createForTransaction(
                 form.id() == null ? null : form.payment().uuid, form.transactionId());
-    Transfer transfer =
-        new Transfer(
-                keys.id(),
-                ModelPayment.PAYER_ACCOUNT,
-                form.payeeAccount(),
-                form.amount(),
-                "EUR",
-                new byte[0])
-            .withAlternateId(keys.alternateId())
-            .withDerivedId(keys.hasDerivedId());
+    return isCancellation ? convertOutcome(bank.cancelTransfer(keys).join()) : submitKeys(keys, form);
+  }
+
+  Answer submitKeys(PaymentKeys keys, Form form) {
+    return convertOutcome(bank.submit(createTransfer(keys, form)).join());
+  }
+
+  Answer submitWithSpellings(PaymentKeys keys, Form form) {
     return convertOutcome(
-        (isCancellation ? bank.cancelTransfer(keys) : bank.submit(transfer)).join());
+        bank.submitWithSpellings(createTransfer(keys, form), form.transactionId()).join());
+  }
+
+  private static Transfer createTransfer(PaymentKeys keys, Form form) {
+    return new Transfer(
+            keys.id(),
+            ModelPayment.PAYER_ACCOUNT,
+            form.payeeAccount(),
+            form.amount(),
+            "EUR",
+            new byte[0])
+        .withAlternateId(keys.alternateId())
+        .withDerivedId(keys.hasDerivedId());
   }
 
   Answer lookUpId(Interface target, String id) throws IOException {
@@ -151,17 +162,35 @@ final class ModelMachine implements AutoCloseable {
 
   /** Returns an answer for each of {@code forms}, which are all transactions, or none. */
   List<Answer> submitFile(List<Form> forms) throws IOException {
-    Path file = writeFile(forms);
+    return runFile(
+        writeFile(forms),
+        forms.getFirst().payment().isTransaction() ? TRANSACTION_STATUS : CSV_STATUS,
+        forms.size());
+  }
+
+  List<Answer> submitCsv(List<Form> forms) throws IOException {
+    return runFile(writeCsv(forms), CSV_STATUS, forms.size());
+  }
+
+  private List<Answer> runFile(Path file, Pattern statusPattern, int rowCount) throws IOException {
     Path resultFile = file.resolveSibling("result");
     runCommand(List.of("transfer", "submit", "--file=" + file, "--result-file=" + resultFile));
     if (!Files.exists(resultFile)) {
-      return Collections.nCopies(forms.size(), Answer.OPEN);
+      return Collections.nCopies(rowCount, Answer.OPEN);
     }
-    return (forms.getFirst().payment().isTransaction() ? TRANSACTION_STATUS : CSV_STATUS)
+    return statusPattern
         .matcher(Files.readString(resultFile))
         .results()
         .map(status -> parseStatus(status.group(1)))
         .toList();
+  }
+
+  /** Submits a pacs.008 that states both accounts. */
+  Answer submitTransaction(Form form, boolean isFile) throws IOException {
+    Matcher status =
+        TRANSACTION_STATUS.matcher(
+            sendMessage(formatMessage(List.of(form)), isFile, /* isMatch= */ false));
+    return status.find() ? parseStatus(status.group(1)) : Answer.OPEN;
   }
 
   /** Returns the pacs.002, or other text if the call has no result. */
@@ -169,7 +198,7 @@ final class ModelMachine implements AutoCloseable {
     if (!isFile) {
       return postBody("/v1/iso20022" + (isMatch ? "/match" : ""), message).text();
     }
-    Path directory = Files.createTempDirectory(profileFile.getParent(), "run");
+    Path directory = createRunDirectory();
     Path file = Files.writeString(directory.resolve("message.xml"), message);
     Path resultFile = directory.resolve("result");
     runCommand(
@@ -210,20 +239,28 @@ final class ModelMachine implements AutoCloseable {
   }
 
   private Path writeFile(List<Form> forms) throws IOException {
-    Path directory = Files.createTempDirectory(profileFile.getParent(), "run");
-    if (!forms.getFirst().payment().isTransaction()) {
-      return Files.writeString(
-          directory.resolve("rows.csv"),
-          forms.stream()
-              .map(
-                  form ->
-                      "%s,100,%d,%s,EUR,%s\n"
-                          .formatted(
-                              form.id(), form.payeeAccount(), form.formatAmount(), form.note()))
-              .collect(Collectors.joining("", "id,from,to,amount,currency,note\n", "")));
-    }
+    return forms.getFirst().payment().isTransaction()
+        ? Files.writeString(createRunDirectory().resolve("message.xml"), formatMessage(forms))
+        : writeCsv(forms);
+  }
+
+  private Path createRunDirectory() throws IOException {
+    return Files.createTempDirectory(profileFile.getParent(), "run");
+  }
+
+  private Path writeCsv(List<Form> forms) throws IOException {
     return Files.writeString(
-        directory.resolve("message.xml"),
+        createRunDirectory().resolve("rows.csv"),
+        forms.stream()
+            .map(
+                form ->
+                    "%s,100,%d,%s,EUR,%s\n"
+                        .formatted(form.id(), form.payeeAccount(), form.formatAmount(), form.note()))
+            .collect(Collectors.joining("", "id,from,to,amount,currency,note\n", "")));
+  }
+
+  private static String formatMessage(List<Form> forms) {
+    return
         """
         <Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>
         <GrpHdr><MsgId>M1</MsgId><CreDtTm>2025-01-07T09:30:00Z</CreDtTm><NbOfTxs>%d</NbOfTxs>
@@ -231,7 +268,7 @@ final class ModelMachine implements AutoCloseable {
         """
             .formatted(
                 forms.size(),
-                forms.stream().map(ModelMachine::formatTransaction).collect(Collectors.joining())));
+                forms.stream().map(ModelMachine::formatTransaction).collect(Collectors.joining()));
   }
 
   private static String formatTransaction(Form form) {
@@ -240,14 +277,14 @@ final class ModelMachine implements AutoCloseable {
     <IntrBkSttlmAmt Ccy="EUR">%s</IntrBkSttlmAmt><ChrgBr>SLEV</ChrgBr><Dbtr/>
     <DbtrAgt><FinInstnId/></DbtrAgt><DbtrAgtAcct><Id><Othr><Id>100</Id></Othr></Id></DbtrAgtAcct>
     <CdtrAgt><FinInstnId/></CdtrAgt><CdtrAgtAcct><Id><Othr><Id>%d</Id></Othr></Id></CdtrAgtAcct>
-    <Cdtr/><RmtInf><Ustrd>%s</Ustrd></RmtInf></CdtTrfTxInf>
+    <Cdtr/>%s</CdtTrfTxInf>
     """
         .formatted(
             form.transactionId() == null ? "" : "<TxId>" + form.transactionId() + "</TxId>",
-            form.id() == null ? "" : "<UETR>" + form.payment().uuid + "</UETR>",
+            form.id() == null ? "" : "<UETR>" + PaymentKeys.findUuid(form.id()) + "</UETR>",
             form.formatAmount(),
             form.payeeAccount(),
-            form.note());
+            form.note().isEmpty() ? "" : "<RmtInf><Ustrd>" + form.note() + "</Ustrd></RmtInf>");
   }
 
   private CommandResult runCommand(List<Object> arguments) {

@@ -1,5 +1,12 @@
 package io.kestrel.gateway;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
+import java.math.BigDecimal;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import io.kestrel.client.PaymentKeys;
 import static io.kestrel.gateway.IsoMessages.listValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,6 +52,7 @@ class PaymentSequenceModelTest {
   private static final int SEED = Integer.getInteger("kestrel.sequence.seed", 1);
   private static final int PAYMENT_COUNT = Integer.getInteger("kestrel.sequence.count", 24);
   private static final int STEP_COUNT = 10;
+  private static final int MAX_ATTEMPT_COUNT = 10;
   private static final int UNLISTED = 0;
   private static final List<Integer> PAYEE_BANK_IDS = List.of(2, 3);
   private static final Duration OUTAGE_DURATION = Duration.ofSeconds(2);
@@ -60,6 +68,7 @@ class PaymentSequenceModelTest {
     STATUS_REQUEST,
     MATCH,
     TX_ID_AS_ID,
+    TX_ID_AS_UUID,
     DIRECTORY_CHANGE,
     OUTAGE
   }
@@ -79,9 +88,15 @@ class PaymentSequenceModelTest {
           Step.MATCH,
           Step.MATCH,
           Step.TX_ID_AS_ID,
+          Step.TX_ID_AS_UUID,
+          Step.TX_ID_AS_UUID,
           Step.DIRECTORY_CHANGE,
           Step.DIRECTORY_CHANGE,
           Step.OUTAGE);
+
+  private static final List<UuidSpelling> UUID_FORMS =
+      List.of(
+          UuidSpelling.JSON_ID, UuidSpelling.COMMAND_ID_WITHOUT_HYPHENS, UuidSpelling.SDK_ID_WITH_SPELLINGS);
 
   private record Listing(int bankId, long endNanos) {}
 
@@ -116,15 +131,119 @@ class PaymentSequenceModelTest {
     }
   }
 
+  /** Runs each ordered pair of spellings, and then repeats the first. */
+  @Test
+  void paysAUuidOnceInEveryPairOfSpellings(@TempDir Path directory) throws Exception {
+    try (BankNetwork bankNetwork =
+            new BankNetwork(directory, Collections.nCopies(2, BankNetwork.FIRST_REGION));
+        ModelMachine machine = new ModelMachine(bankNetwork.getProfileFile(1), "payer")) {
+      Map<String, String> pairsByAmount = new HashMap<>();
+      List<Callable<Object>> pairs = new ArrayList<>();
+      for (UuidSpelling first : UuidSpelling.values()) {
+        for (UuidSpelling second : UuidSpelling.values()) {
+          // Only a look-up finds a released TxId, and a released client makes none.
+          if (!second.isReleased() && (second.looksUpSpellings() || !first.isReleased())) {
+            ModelPayment payment = new ModelPayment(pairs.size() + 1, random);
+            UUID uuid = new ModelPayment(0, random).uuid;
+            pairsByAmount.put(
+                BigDecimal.valueOf(payment.invoiceNumber, 2).toPlainString(),
+                first + ", then " + second);
+            pairs.add(
+                () -> {
+                  runPair(machine, payment, uuid, first, second);
+                  return null;
+                });
+          }
+        }
+      }
+      try (ExecutorService pairExecutor = Executors.newFixedThreadPool(4)) {
+        for (Future<Object> result : pairExecutor.invokeAll(pairs)) {
+          result.get();
+        }
+      }
+      assertThat(readFeed(bankNetwork))
+          .filteredOn(entry -> entry.path("result").asString("").equals("ok"))
+          .map(entry -> pairsByAmount.get(entry.path("amount").asString()))
+          .containsExactlyInAnyOrderElementsOf(pairsByAmount.values());
+    }
+  }
+
+  /** Release 0.5.0 paid each spelling, so each is a payment of its own. */
+  @Test
+  void keepsBothPaymentsOfAUuidThatWasPaidTwice(@TempDir Path directory) throws Exception {
+    try (BankNetwork bankNetwork =
+            new BankNetwork(directory, Collections.nCopies(2, BankNetwork.FIRST_REGION));
+        ModelMachine machine = new ModelMachine(bankNetwork.getProfileFile(1), "payer")) {
+      ModelPayment txIdPayment = new ModelPayment(1, random);
+      ModelPayment uuidPayment = new ModelPayment(2, random);
+      UUID uuid = new ModelPayment(0, random).uuid;
+      repeatWhileOpen(() -> UuidSpelling.RELEASED_TX_ID.submitUuid(machine, txIdPayment, uuid, 200));
+      repeatWhileOpen(() -> UuidSpelling.SDK_ID.submitUuid(machine, uuidPayment, uuid, 200));
+
+      for (UuidSpelling resend : List.of(UuidSpelling.FILE_TX_ID, UuidSpelling.SDK_TX_ID)) {
+        assertThat(repeatWhileOpen(() -> resend.submitUuid(machine, txIdPayment, uuid, 200))).isEqualTo(Answer.PAID);
+      }
+      for (UuidSpelling resend : List.of(UuidSpelling.CSV_ID, UuidSpelling.JSON_ID)) {
+        assertThat(repeatWhileOpen(() -> resend.submitUuid(machine, uuidPayment, uuid, 200))).isEqualTo(Answer.PAID);
+      }
+      assertThat(readFeed(bankNetwork))
+          .filteredOn(entry -> entry.path("result").asString("").equals("ok"))
+          .hasSize(2);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "See journal/uuid-spellings.md.", withExceptions = AssertionError.class)
+  void submissionWithoutALookupDoesNotPayAReleasedTxIdAgain(@TempDir Path directory)
+      throws Exception {
+    try (BankNetwork bankNetwork =
+            new BankNetwork(directory, Collections.nCopies(2, BankNetwork.FIRST_REGION));
+        ModelMachine machine = new ModelMachine(bankNetwork.getProfileFile(1), "payer")) {
+      runPair(machine, new ModelPayment(1, random), UUID.randomUUID(), UuidSpelling.RELEASED_TX_ID, UuidSpelling.SDK_ID);
+
+      assertThat(readFeed(bankNetwork))
+          .filteredOn(entry -> entry.path("result").asString("").equals("ok"))
+          .hasSize(1);
+    }
+  }
+
+  private static void runPair(
+      ModelMachine machine, ModelPayment payment, UUID uuid, UuidSpelling first, UuidSpelling second)
+      throws Exception {
+    String pair = first + ", then " + second;
+    Callable<Answer> submitFirst = () -> first.submitUuid(machine, payment, uuid, 200);
+    assertThat(repeatWhileOpen(submitFirst)).as(pair).isEqualTo(Answer.PAID);
+    assertThat(repeatWhileOpen(() -> machine.lookUpId(Interface.GATEWAY, uuid.toString())))
+        .as(pair)
+        .isEqualTo(Answer.PAID);
+    assertThat(repeatWhileOpen(() -> second.submitUuid(machine, payment, uuid, 200)))
+        .as(pair)
+        .isEqualTo(first.hasOtherUetrThan(second) ? Answer.CONFLICT : Answer.PAID);
+    assertThat(repeatWhileOpen(submitFirst)).as(pair).isEqualTo(Answer.PAID);
+  }
+
+  /** A call can reach its short timeout on a busy host, and its caller then repeats it. */
+  private static Answer repeatWhileOpen(Callable<Answer> call) throws Exception {
+    Answer answer = call.call();
+    for (int count = 1; answer == Answer.OPEN && count < MAX_ATTEMPT_COUNT; count++) {
+      answer = call.call();
+    }
+    return answer;
+  }
+
+  private static List<JsonNode> readFeed(BankNetwork bankNetwork) {
+    CommandResult feed = bankNetwork.runAsBank(1, "feed", "--json", "--timeout=5m");
+    assertThat(feed.exitCode()).as(feed.errorOutput()).isZero();
+    return feed.output().lines().map(Json::parseLeniently).toList();
+  }
+
   private void runSequences() throws Exception {
     List<Sequence> sequences = new ArrayList<>();
     for (int number = 1; number <= PAYMENT_COUNT; number++) {
       sequences.add(new Sequence(number));
       sequences.getLast().runSteps();
     }
-    CommandResult feed = network.runAsBank(1, "feed", "--json", "--timeout=5m");
-    assertThat(feed.exitCode()).as(feed.errorOutput()).isZero();
-    List<JsonNode> entries = feed.output().lines().map(Json::parseLeniently).toList();
+    List<JsonNode> entries = readFeed(network);
     Set<Answer> answers = EnumSet.noneOf(Answer.class);
     for (Sequence sequence : sequences) {
       sequence.checkAgainstFeed(entries);
@@ -185,6 +304,7 @@ class PaymentSequenceModelTest {
       switch (step) {
         case DIRECTORY_CHANGE -> listAgent(drawElement(List.of(UNLISTED, 2, 3)));
         case TX_ID_AS_ID -> submitTransactionIdAsId();
+        case TX_ID_AS_UUID -> submitTransactionIdAsUuid(drawElement(UUID_FORMS));
         case OUTAGE -> {
           Callable<Answer> call =
               drawCall(
@@ -325,6 +445,22 @@ class PaymentSequenceModelTest {
       if (status == 200) {
         payment.answers.add(Answer.PAID);
       }
+    }
+
+    /** The UUID of a hexadecimal TxId names the payment wherever that TxId does. */
+    private void submitTransactionIdAsUuid(UuidSpelling spelling) throws IOException {
+      UUID uuid = PaymentKeys.findUuid(transactionId);
+      if (uuid == null
+          || keyPolicy == KeyPolicy.UETR_ONLY
+          || (startsWithUetr && !payment.hasLinkedIds)) {
+        return;
+      }
+      int bankId = listedBankId == UNLISTED ? PAYEE_BANK_IDS.getFirst() : listedBankId;
+      namedBankIds.add(bankId);
+      hasOnlyMessages = false;
+      Answer answer = spelling.submitUuid(payer, payment, uuid, 100L * bankId);
+      history.add(spelling + ": " + answer);
+      checkAnswer(Step.TX_ID_AS_UUID, new Form(payment, null, null, 0, 0, ""), answer);
     }
 
     private String formatMessage(Form form) throws IOException {

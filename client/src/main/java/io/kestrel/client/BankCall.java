@@ -97,6 +97,11 @@ public final class BankCall implements AutoCloseable {
     return reportRecorded(refusal);
   }
 
+  /** Does the same with the cause of a failed read. */
+  public CompletableFuture<Outcome> refuseUnsent(KestrelException cause) {
+    return refuseUnsent(new Outcome.Refused(cause.getCode(), cause.getFailure().getMessage()));
+  }
+
   /** Ends the call with the outcome that a look-up of its key has proved. */
   CompletableFuture<Outcome> reportRecorded(Outcome outcome) {
     call.endUnsent(outcome);

@@ -157,6 +157,50 @@ public final class BankClient extends AccountReader {
   }
 
   /**
+   * Like {@link #submit}, for a payment, a reservation or a cancellation whose UUID may also be
+   * written as a {@code TxId}, without hyphens. It first links the transfer's keys to a payment
+   * under another spelling, which costs a current read.
+   *
+   * @param transactionId the text of the transfer's {@code TxId}, or null if it has none
+   */
+  public CompletableFuture<Outcome> submitWithSpellings(
+      Transfer transfer, @Nullable String transactionId) {
+    requireSubmittable(requireNonNull(transfer, "transfer"));
+    List<UUID> keys = new PaymentKeys(transfer.id(), transfer.alternateId()).toList();
+    String recordedTxId = keyPolicy == KeyPolicy.UETR_ONLY ? null : transactionId;
+    List<UuidSpellings> spellings =
+        Stream.concat(
+                keys.stream()
+                    .limit(keyPolicy == KeyPolicy.UETR_ONLY ? 1 : keys.size())
+                    .map(UuidSpellings::createForUuid),
+                UuidSpellings.listForTransactionId(recordedTxId).stream())
+            .toList();
+    return submitAfterReads(
+        keys,
+        client ->
+            client
+                .recordLinks(spellings)
+                .thenCompose(
+                    failure ->
+                        failure
+                            .map(CompletableFuture::completedFuture)
+                            .orElseGet(() -> client.submit(transfer)))
+                .thenCompose(
+                    outcome ->
+                        UuidSpellings.linkAfterOutcome(
+                            outcome,
+                            UuidSpellings.listOmittedUuids(keys, recordedTxId),
+                            client::recordLinks)));
+  }
+
+  private CompletableFuture<Optional<Outcome>> recordLinks(List<UuidSpellings> spellings) {
+    return UuidSpellings.recordLinks(
+        spellings,
+        keys -> findEntries(keys).thenApply(Verified::value),
+        withKeyPolicy(KeyPolicy.UETR_AND_TX_ID).withConfirmedNew()::submit);
+  }
+
+  /**
    * Like {@link #submit}, for a transfer that is built from data which can become outdated, such as
    * the {@link Directory}. A request for it is signed only while {@code sendCondition} holds.
    * Otherwise it is refused with {@code BEHIND}, once no earlier request can record it.
@@ -170,7 +214,7 @@ public final class BankClient extends AccountReader {
     return core.getAddedIdLinker()
         .submitLinked(
             getBankId(),
-            transfer,
+            markDerivedId(transfer),
             keyPolicy,
             resendCheck,
             (linked, policy, check) ->
@@ -214,7 +258,7 @@ public final class BankClient extends AccountReader {
     return core.getAddedIdLinker()
         .submitLinked(
             getBankId(),
-            transfer,
+            markDerivedId(transfer),
             keyPolicy,
             resendCheck,
             (linked, policy, check) ->
@@ -373,8 +417,9 @@ public final class BankClient extends AccountReader {
     return new KestrelException(Failures.create(code, message));
   }
 
-  private CompletableFuture<Outcome> submitTransfer(Transfer transfer, boolean isResubmission) {
-    requireSubmittable(requireNonNull(transfer, "transfer"));
+  private CompletableFuture<Outcome> submitTransfer(Transfer stated, boolean isResubmission) {
+    Transfer transfer = markDerivedId(requireNonNull(stated, "transfer"));
+    requireSubmittable(transfer);
     long deadlineNanos = computeDeadlineNanos();
     return core.getAddedIdLinker()
         .submitLinked(
@@ -385,6 +430,13 @@ public final class BankClient extends AccountReader {
             (linked, policy, check) ->
                 core.getSubmitter()
                     .submit(bank, linked, policy, check, deadlineNanos, isResubmission, openCall));
+  }
+
+  /** The key of a {@code TxId} is no UETR, also if the caller has not copied that flag. */
+  private static Transfer markDerivedId(Transfer transfer) {
+    return transfer.hasUetr() && PaymentKeys.hasTransactionIdOfUuid(transfer)
+        ? transfer.withDerivedId(true)
+        : transfer;
   }
 
   private static void requireUnreservedKeys(Transfer transfer) {
@@ -445,15 +497,40 @@ public final class BankClient extends AccountReader {
   }
 
   /**
+   * Like {@link #findEntries}, within the bank's region. An absence covers only the ledger that the
+   * connection has verified, by any earlier read or receipt.
+   */
+  public CompletableFuture<Map<UUID, TransferReceipt>> findEntriesInRegion(List<UUID> ids) {
+    List<UUID> keys = copyLookupIds(ids);
+    return runCall(callContext -> core.getTransferReads().pollKeys(callContext, getBankId(), keys))
+        .thenApply(LookupResults::getEntries);
+  }
+
+  /**
+   * Finds the entry by which the payment {@code key} of {@code payerBankId} credited this bank. For
+   * a reservation that is its commit, so each payment has at most one, and the feed has the same.
+   * The answer is empty while the reservation is open, and if it ended unpaid.
+   */
+  public CompletableFuture<Verified<Optional<TransferReceipt>>> findCredit(
+      int payerBankId, UUID key) {
+    SettlementQuery query = createIncomingQuery(payerBankId, key);
+    return runSettlementRead(reader -> reader.findCredit(query));
+  }
+
+  private SettlementQuery createIncomingQuery(int payerBankId, UUID key) {
+    ClientSettings.requireInRange("payerBankId", payerBankId, 0, Integer.MAX_VALUE);
+    return new SettlementQuery.IncomingPayment(payerBankId, requireNonNull(key, "key"), getBankId());
+  }
+
+  /**
    * Finds the settled payment or the reservation to this bank that {@code payerBankId} made under
    * the ID or alternate ID {@code key}, also if a resend added that. For a payment from before this
-   * bank's migration it may give a credit copy. It needs only this bank's region.
+   * bank's migration it may give a credit copy. It needs only this bank's region. A reservation is
+   * no credit; see {@link #findCredit}.
    */
   public CompletableFuture<Verified<Optional<TransferReceipt>>> findIncomingPayment(
       int payerBankId, UUID key) {
-    ClientSettings.requireInRange("payerBankId", payerBankId, 0, Integer.MAX_VALUE);
-    SettlementQuery.IncomingPayment query =
-        new SettlementQuery.IncomingPayment(payerBankId, requireNonNull(key, "key"), getBankId());
+    SettlementQuery query = createIncomingQuery(payerBankId, key);
     return runSettlementRead(reader -> reader.findIncomingPayment(query));
   }
 

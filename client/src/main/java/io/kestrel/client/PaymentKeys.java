@@ -60,9 +60,23 @@ public record PaymentKeys(UUID id, @Nullable UUID alternateId, boolean hasDerive
    * Returns whether {@code transfer} has the keys of a UUID without hyphens, in one letter case.
    */
   public static boolean hasUuidAsTransactionId(Transfer transfer) {
-    String digits = transfer.id().toString().replace("-", "");
+    UUID alternateId = transfer.alternateId();
+    return alternateId != null && listTransactionKeys(transfer.id()).contains(alternateId);
+  }
+
+  /** Returns whether {@code transfer} has the keys of a sole {@code TxId} that spells a UUID. */
+  public static boolean hasTransactionIdOfUuid(Transfer transfer) {
+    UUID alternateId = transfer.alternateId();
+    return alternateId != null && listTransactionKeys(alternateId).contains(transfer.id());
+  }
+
+  /** Returns the keys of the digits of {@code uuid} as a {@code TxId}, in lower and upper case. */
+  static List<UUID> listTransactionKeys(UUID uuid) {
+    String digits = uuid.toString().replace("-", "");
     return Stream.of(digits, digits.toUpperCase(Locale.ROOT))
-        .anyMatch(text -> deriveFromTransactionId(text).equals(transfer.alternateId()));
+        .distinct()
+        .map(PaymentKeys::deriveFromTransactionId)
+        .toList();
   }
 
   /**
@@ -80,7 +94,8 @@ public record PaymentKeys(UUID id, @Nullable UUID alternateId, boolean hasDerive
   }
 
   /**
-   * Returns the keys of an ISO 20022 transaction.
+   * Returns the keys of an ISO 20022 transaction. A sole {@code TxId} that spells a UUID, in one
+   * letter case, has that UUID as its alternate ID.
    *
    * @throws IllegalArgumentException if both arguments are null, or {@code transactionId} is
    *     invalid
@@ -91,10 +106,13 @@ public record PaymentKeys(UUID id, @Nullable UUID alternateId, boolean hasDerive
     if (uetr != null) {
       return new PaymentKeys(uetr, uetr.equals(key) ? null : key);
     }
-    if (key == null) {
+    if (transactionId == null || key == null) {
       throw new IllegalArgumentException("uetr and transactionId are missing, expected either");
     }
-    return new PaymentKeys(key, null);
+    UUID uuid = UuidSpellings.findUuid(transactionId);
+    return uuid != null && listTransactionKeys(uuid).contains(key)
+        ? new PaymentKeys(key, uuid, /* hasDerivedId= */ true)
+        : new PaymentKeys(key, null);
   }
 
   /** Returns every key that {@code text} can mean, for a look-up. That of an ID is the first. */
@@ -148,18 +166,6 @@ public record PaymentKeys(UUID id, @Nullable UUID alternateId, boolean hasDerive
   public static @Nullable UUID findFirstReleaseKey(UUID id) {
     boolean startsWithLetter = (id.getMostSignificantBits() >>> 60) >= 0xa;
     return startsWithLetter ? findNameKey(id.toString().replace("-", "")) : null;
-  }
-
-  /**
-   * Returns the keys under which release 0.4.0 paid {@code transactionId} if it was passed as an
-   * ID, or null if those included the key of the {@code TxId}.
-   */
-  public static @Nullable PaymentKeys findFourthReleaseKeys(String transactionId) {
-    String text = transactionId.strip();
-    if (!UUID_DIGITS.matcher(text).matches() || !Character.isLetter(text.charAt(0))) {
-      return null;
-    }
-    return new PaymentKeys(parseDigits(text), findNameKey(text));
   }
 
   /** Returns the UUID that {@code text} spells without hyphens, be it reserved or not, or null. */

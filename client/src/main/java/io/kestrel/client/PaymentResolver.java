@@ -74,6 +74,9 @@ public final class PaymentResolver {
     if (transfer.alternateId() != null && !resolver.isLegacyFilePayment()) {
       resolver.followKey(transfer.alternateId());
     }
+    if (resolver.hasSeparatelyRecordedUuid()) {
+      return resolveTransfer(transfer.withAlternateId(null), entries, mayHaveHistory);
+    }
     resolver.followLinks();
     resolver.duplicates.forEach(resolver::requireCorrection);
     return resolver;
@@ -167,6 +170,13 @@ public final class PaymentResolver {
         && !firstEntries.isEmpty()
         && entry.getResult() == ResultCode.OK
         && LegacyReferences.mayBeDerived(entry.getTransfer());
+  }
+
+  /** Releases before 0.6.0 paid a sole {@code TxId} although its UUID belonged to another entry. */
+  private boolean hasSeparatelyRecordedUuid() {
+    return firstEntries.size() > 1
+        && hasTakenEffect(firstEntries.get(0))
+        && PaymentKeys.hasTransactionIdOfUuid(transfer);
   }
 
   private void followKey(UUID firstKey) {

@@ -1,11 +1,14 @@
 package io.kestrel.command;
 
+import java.util.stream.Stream;
+import io.kestrel.client.UuidSpellings;
 import io.kestrel.client.BankIdentity;
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.support.InputException;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param possibleKeys every key that the user's text can mean; the first is {@code keys.id()}
  * @param hasUuid whether the user gave a UUID, under which any release has recorded the payment
  * @param transactionId the text that the user gave as an ISO 20022 {@code TxId}, or null
+ * @param uuids the UUIDs among the user's identifiers, other than {@code transactionId}
  * @param isConfirmedNew whether to skip the comparison with the bank's resend index
  */
 public record PaymentIdentifier(
@@ -23,10 +27,12 @@ public record PaymentIdentifier(
     List<UUID> possibleKeys,
     boolean hasUuid,
     @Nullable String transactionId,
+    List<UUID> uuids,
     boolean isConfirmedNew) {
-  private PaymentIdentifier(
-      PaymentKeys keys, List<UUID> possibleKeys, boolean hasUuid, @Nullable String transactionId) {
-    this(keys, possibleKeys, hasUuid, transactionId, false);
+  /** Returns a new random UUID, which has no other spelling in the ledger. */
+  public static PaymentIdentifier createRandom() {
+    UUID id = UUID.randomUUID();
+    return new PaymentIdentifier(new PaymentKeys(id, null), List.of(id), true, null, List.of(), false);
   }
 
   public boolean hasTransactionId() {
@@ -36,7 +42,7 @@ public record PaymentIdentifier(
   /** Returns this identifier with the user's confirmation, if {@code isConfirmed}. */
   public PaymentIdentifier withConfirmation(boolean isConfirmed) {
     return isConfirmed
-        ? new PaymentIdentifier(keys, possibleKeys, hasUuid, transactionId, true)
+        ? new PaymentIdentifier(keys, possibleKeys, hasUuid, transactionId, uuids, true)
         : this;
   }
 
@@ -52,7 +58,9 @@ public record PaymentIdentifier(
       }
       UUID uetr = id == null ? null : parseUuid("the ID beside a TxId", id);
       PaymentKeys keys = PaymentKeys.createForTransaction(uetr, transactionId);
-      return new PaymentIdentifier(keys, keys.toList(), uetr != null, transactionId);
+      return uetr == null
+          ? new PaymentIdentifier(keys, List.of(keys.id()), false, transactionId, List.of(), false)
+          : new PaymentIdentifier(keys, keys.toList(), true, transactionId, List.of(uetr), false);
     }
     if (id == null) {
       throw new IllegalArgumentException("the payment has no ID and no TxId, expected either");
@@ -65,15 +73,24 @@ public record PaymentIdentifier(
       if (keys.id().equals(keys.alternateId())) {
         throw FieldParser.createError("alternate ID", alternateId, "another UUID than the ID");
       }
-      return new PaymentIdentifier(keys, keys.toList(), true, null);
+      return new PaymentIdentifier(keys, keys.toList(), true, null, keys.toList(), false);
     }
     // A name's keys are no pair of a UETR and a TxId, which the resend index is for.
+    List<UUID> uuids = listUuids(id);
     return new PaymentIdentifier(
-        PaymentKeys.parseId(id),
-        PaymentKeys.listKeys(id),
-        PaymentKeys.findUuid(id) != null,
-        null,
-        PaymentKeys.findUuid(id) == null);
+        PaymentKeys.parseId(id), PaymentKeys.listKeys(id), !uuids.isEmpty(), null, uuids, uuids.isEmpty());
+  }
+
+  private static List<UUID> listUuids(String text) {
+    return Optional.ofNullable(PaymentKeys.findUuid(text)).stream().toList();
+  }
+
+  /** Returns the spellings that are linked before a submission. */
+  List<UuidSpellings> listSpellings(boolean isUetrOnly) {
+    return Stream.concat(
+            uuids.stream().map(UuidSpellings::createForUuid),
+            UuidSpellings.listForTransactionId(isUetrOnly ? null : transactionId).stream())
+        .toList();
   }
 
   /** Returns whether the user gave only a UUID without hyphens, which can be a {@code TxId} too. */
@@ -83,7 +100,7 @@ public record PaymentIdentifier(
 
   /** Returns this identifier for a call that must cover each reading of its text. */
   PaymentIdentifier withEveryReading() {
-    return isAmbiguousUuid() ? new PaymentIdentifier(keys, possibleKeys, false, null, true) : this;
+    return isAmbiguousUuid() ? new PaymentIdentifier(keys, possibleKeys, false, null, uuids, true) : this;
   }
 
   /** Parses any one identifier of a payment, for a look-up, or throws IllegalArgumentException. */
@@ -94,7 +111,7 @@ public record PaymentIdentifier(
       throw FieldParser.createError("id", text, "a UUID, the id of a CSV row, or a TxId, in UTF-8");
     }
     return new PaymentIdentifier(
-        new PaymentKeys(keys.getFirst(), null), keys, isOnlyUuid(text.strip()), null);
+        new PaymentKeys(keys.getFirst(), null), keys, isOnlyUuid(text.strip()), null, listUuids(text.strip()), false);
   }
 
   private static boolean isOnlyUuid(String text) {

@@ -1,5 +1,8 @@
 package io.kestrel.command;
 
+import java.util.Optional;
+import io.kestrel.client.KestrelException;
+import io.kestrel.client.UuidSpellings;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.BankCall;
@@ -30,14 +33,23 @@ public final class PaymentKeySelector {
           "not sent: a hexadecimal TxId needs an entry before its payment, and that has no"
               + " receipt");
 
-  /** A link has a key of its payment, so no refusal can cover that. */
-  private static final Outcome UNLINKED_OUTCOME =
-      new Outcome.Unknown(
-          "a hexadecimal TxId needs an entry before its payment, and that has no receipt; repeat"
-              + " the call with the same IDs");
+  /**
+   * One payment of a call.
+   *
+   * @param submit gets the client that applies the bank's key policy
+   * @param mapOutcome gives the payment's result, also if the call ends before {@code submit}
+   */
+  public record Payment<T>(
+      PaymentIdentifier identifier,
+      Function<BankClient, CompletableFuture<Outcome>> submit,
+      Function<Outcome, T> mapOutcome) {}
 
   private final BankClient bank;
   private final CallAwaiter awaiter;
+  private final LookupBatcher spellingLookups = new LookupBatcher(this::readSpellings);
+
+  /** Set by the first current read, after which a look-up covers what earlier releases paid. */
+  private volatile boolean hasReadCurrentLedger;
 
   /** Set once the bank has a key policy, after which its identity never changes. */
   private volatile @Nullable BankIdentity finalIdentity;
@@ -61,22 +73,20 @@ public final class PaymentKeySelector {
    */
   public CompletableFuture<Outcome> submitPayment(
       PaymentIdentifier identifier, Function<BankClient, CompletableFuture<Outcome>> submit) {
-    return submitPayments(
-        List.of(identifier), clients -> submit.apply(clients.getFirst()), outcome -> outcome);
+    return submitPayments(List.of(new Payment<>(identifier, submit, outcome -> outcome)))
+        .thenApply(List::getFirst);
   }
 
   /**
-   * Does the same for several payments, with one client for each. An invalid identifier fails the
-   * call before any payment is submitted.
-   *
-   * @param mapUnsent gives the result if the call ends before it has submitted anything
+   * Does the same for several payments. An invalid identifier fails the call before any payment is
+   * submitted.
    */
-  public <T> CompletableFuture<T> submitPayments(
-      List<PaymentIdentifier> identifiers,
-      Function<List<BankClient>, CompletableFuture<T>> submit,
-      Function<Outcome, T> mapUnsent) {
+  public <T> CompletableFuture<List<T>> submitPayments(List<Payment<T>> payments) {
+    List<PaymentIdentifier> identifiers = payments.stream().map(Payment::identifier).toList();
     List<UUID> keys =
         identifiers.stream().flatMap(identifier -> identifier.keys().toList().stream()).toList();
+    Function<Outcome, List<T>> mapUnsent =
+        outcome -> payments.stream().map(payment -> payment.mapOutcome().apply(outcome)).toList();
     BankCall call = bank.beginCall(keys);
     return call.runSteps(
         client -> {
@@ -89,12 +99,67 @@ public final class PaymentKeySelector {
                       outcome instanceof Outcome.Refused refused ? refused : UNMARKED_OUTCOME)
                   .thenApply(mapUnsent);
             }
-          } else if (!linkTransactionIds(client, identifiers)) {
-            return CompletableFuture.completedFuture(mapUnsent.apply(UNLINKED_OUTCOME));
           }
-          return submit.apply(selectClients(client, identifiers, isUetrOnly));
+          List<UuidSpellings> spellings =
+              identifiers.stream()
+                  .flatMap(identifier -> identifier.listSpellings(isUetrOnly).stream())
+                  .toList();
+          return recordLinks(client, spellings)
+              .exceptionallyCompose(failure -> refuseAfterFailedLookup(call, failure))
+              .thenCompose(
+                  unsent ->
+                      unsent.isPresent()
+                          ? CompletableFuture.completedFuture(mapUnsent.apply(unsent.get()))
+                          : startPayments(client, payments, isUetrOnly));
         },
         mapUnsent);
+  }
+
+  private <T> CompletableFuture<List<T>> startPayments(
+      BankClient client, List<Payment<T>> payments, boolean isUetrOnly) {
+    List<CompletableFuture<T>> results =
+        payments.stream().map(payment -> startPayment(client, payment, isUetrOnly)).toList();
+    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
+  }
+
+  private <T> CompletableFuture<T> startPayment(
+      BankClient client, Payment<T> payment, boolean isUetrOnly) {
+    PaymentIdentifier identifier = payment.identifier();
+    List<UuidSpellings> omittedUuids =
+        UuidSpellings.listOmittedUuids(
+            identifier.keys().toList(), isUetrOnly ? null : identifier.transactionId());
+    return payment
+        .submit()
+        .apply(selectClient(client, identifier, isUetrOnly))
+        .thenCompose(
+            outcome ->
+                UuidSpellings.linkAfterOutcome(
+                    outcome, omittedUuids, spellings -> recordLinks(client, spellings)))
+        .thenApply(payment.mapOutcome());
+  }
+
+  private CompletableFuture<Optional<Outcome>> recordLinks(
+      BankClient client, List<UuidSpellings> spellings) {
+    return UuidSpellings.recordLinks(
+        spellings, spellingLookups::findEntries, client.withConfirmedNew()::submit);
+  }
+
+  private Map<UUID, TransferReceipt> readSpellings(List<UUID> keys) {
+    if (!hasReadCurrentLedger
+        && !Retries.awaitRead(bank::getLedgerHead, bank.getTimeout()).freshness().isStale()) {
+      hasReadCurrentLedger = true;
+    }
+    return Retries.awaitRead(() -> bank.findEntriesInRegion(keys), bank.getTimeout());
+  }
+
+  /** The cause, such as a revoked key, would have refused the submission too. */
+  private static CompletableFuture<Optional<Outcome>> refuseAfterFailedLookup(
+      BankCall call, Throwable failure) {
+    return failure.getCause() instanceof KestrelException cause
+        ? call.refuseUnsent(cause)
+            .thenApply(Optional::of)
+        : CompletableFuture.failedFuture(failure);
   }
 
   /**
@@ -122,20 +187,15 @@ public final class PaymentKeySelector {
         && readCoveringIdentity(client, dependents).keyPolicy() == KeyPolicy.UETR_ONLY;
   }
 
-  private static List<BankClient> selectClients(
-      BankClient client, List<PaymentIdentifier> identifiers, boolean isUetrOnly) {
-    return identifiers.stream()
-        .map(
-            identifier -> {
-              BankClient selected =
-                  identifier.isConfirmedNew() || (isUetrOnly && identifier.isAmbiguousUuid())
-                      ? client.withConfirmedNew()
-                      : client;
-              return isUetrOnly && identifier.hasTransactionId()
-                  ? selected.withKeyPolicy(KeyPolicy.UETR_ONLY)
-                  : selected;
-            })
-        .toList();
+  private static BankClient selectClient(
+      BankClient client, PaymentIdentifier identifier, boolean isUetrOnly) {
+    BankClient selected =
+        identifier.isConfirmedNew() || (isUetrOnly && identifier.isAmbiguousUuid())
+            ? client.withConfirmedNew()
+            : client;
+    return isUetrOnly && identifier.hasTransactionId()
+        ? selected.withKeyPolicy(KeyPolicy.UETR_ONLY)
+        : selected;
   }
 
   /** A recorded UUID cannot pay again, so its retry keeps its outcome. */
@@ -176,15 +236,6 @@ public final class PaymentKeySelector {
                         HexadecimalTxIds.createMarker(
                             identifier.keys().id(), requireNonNull(identifier.transactionId()))));
     return HexadecimalTxIds.recordCancellations(markers, client::submit);
-  }
-
-  private boolean linkTransactionIds(BankClient client, List<PaymentIdentifier> identifiers) {
-    return HexadecimalTxIds.linkTransactionIds(
-        identifiers.stream()
-            .flatMap(identifier -> Stream.ofNullable(identifier.transactionId()))
-            .toList(),
-        keys -> PaymentLookup.findEntries(client, keys, awaiter),
-        client.withConfirmedNew()::submit);
   }
 
   private BankIdentity readCoveringIdentity(

@@ -1,5 +1,6 @@
 package io.kestrel.command;
 
+import java.util.stream.Stream;
 import io.kestrel.client.AccountReader;
 import io.kestrel.client.AuditorClient;
 import io.kestrel.client.BankClient;
@@ -37,17 +38,27 @@ public record PaymentLookup(
    */
   public static Verified<PaymentLookup> findPayment(
       AccountReader reader, int bankId, PaymentIdentifier identifier, CallAwaiter awaiter) {
-    List<UUID> keys = identifier.possibleKeys();
+    List<UUID> otherSpellings =
+        identifier.listSpellings(/* isUetrOnly= */ false).stream()
+            .flatMap(spellings -> spellings.otherKeys().stream())
+            .toList();
+    List<UUID> keys =
+        Stream.concat(identifier.possibleKeys().stream(), otherSpellings.stream())
+            .distinct()
+            .toList();
     Verified<Map<UUID, Outcome>> answer =
         awaiter.awaitCall(
             switch (reader) {
               case BankClient bank -> bank.findOutcomes(keys);
               case AuditorClient auditor -> auditor.findOutcomes(bankId, keys);
             });
-    List<Outcome> outcomes =
-        keys.stream().map(answer.value()::get).filter(Objects::nonNull).toList();
-    if (!outcomes.isEmpty()) {
-      return answer.withValue(combineOutcomes(outcomes));
+    // As in a submission, another spelling counts only if the user's own is not recorded.
+    for (List<UUID> candidates : List.of(identifier.possibleKeys(), otherSpellings)) {
+      List<Outcome> outcomes =
+          candidates.stream().map(answer.value()::get).filter(Objects::nonNull).toList();
+      if (!outcomes.isEmpty()) {
+        return answer.withValue(combineOutcomes(outcomes));
+      }
     }
     String detail =
         "this covers only the IDs that bank %d submitted; payments to it are in its feed"

@@ -129,7 +129,7 @@ final class MessageRoutes {
   private static int selectStatus(TransactionStatus.State state) {
     return switch (state) {
       case SETTLED, RELEASED -> HTTP_OK;
-      case RESERVED -> HTTP_ACCEPTED;
+      case RESERVED, NOT_CREDITED -> HTTP_ACCEPTED;
       case PARTLY_SETTLED -> HTTP_MULTI_STATUS;
       case REFUSED, HELD, UNRESOLVED -> HTTP_BAD_REQUEST;
       case NOT_RECORDED -> HTTP_NOT_FOUND;

@@ -126,32 +126,18 @@ final class SubmissionRoutes {
       long startNanos = System.nanoTime();
       metrics.startSubmission(transferCount);
       try {
-        return keySelector
-            .submitPayments(
-                payments.stream().map(TransferParser.Payment::identifier).toList(),
-                clients -> startTransfers(clients, payments),
-                outcome ->
-                    payments.stream().map(payment -> createAnswer(payment, outcome)).toList())
-            .join();
+        return keySelector.submitPayments(payments.stream().map(this::createStep).toList()).join();
       } finally {
         metrics.finishSubmission(transferCount, System.nanoTime() - startNanos);
       }
     }
   }
 
-  private CompletableFuture<List<Answer>> startTransfers(
-      List<BankClient> clients, List<TransferParser.Payment> payments) {
-    List<CompletableFuture<Answer>> answers = new ArrayList<>();
-    for (int index = 0; index < payments.size(); index++) {
-      TransferParser.Payment payment = payments.get(index);
-      answers.add(
-          clients
-              .get(index)
-              .submit(payment.transfer())
-              .thenApply(outcome -> createAnswer(payment, outcome)));
-    }
-    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> answers.stream().map(CompletableFuture::join).toList());
+  private PaymentKeySelector.Payment<Answer> createStep(TransferParser.Payment payment) {
+    return new PaymentKeySelector.Payment<>(
+        payment.identifier(),
+        client -> client.submit(payment.transfer()),
+        outcome -> createAnswer(payment, outcome));
   }
 
   private Answer createAnswer(TransferParser.Payment payment, Outcome outcome) {

@@ -89,7 +89,7 @@ final class CreditTransferParser {
         date == null ? 0 : date.atStartOfDay().toInstant(EARLIEST_TIME_ZONE).toEpochMilli();
     return new Instruction(
             transaction.getLine(), transfer, identifiers, details, earliestMillis, route)
-        .withKeys(keys.id(), keys.alternateId());
+        .withKeys(keys.id(), uetr.isEmpty() ? null : keys.alternateId());
   }
 
   /** Returns whether the details hash covers the transaction's element {@code name}. */

@@ -1,5 +1,8 @@
 package io.kestrel.paymentfiles;
 
+import io.kestrel.protocol.transfer.TransferKind;
+import io.kestrel.client.PaymentKeys;
+import io.kestrel.client.UuidSpellings;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -196,7 +199,11 @@ final class FileSubmission {
         && row.identifiers() instanceof Identifiers.Transaction ids
         && ids.uetr().isEmpty()) {
       // One hash in 64 has the form of a UETR, which a camt message would show as one.
-      transfer = transfer.withDerivedId(true);
+      transfer =
+          transfer
+              .withAlternateId(
+                  PaymentKeys.createForTransaction(null, ids.transactionId()).alternateId())
+              .withDerivedId(true);
     }
     return reservationDuration == null
         ? transfer
@@ -208,7 +215,13 @@ final class FileSubmission {
     Map<Integer, RowPlan> refusalsByIndex = new TreeMap<>();
     List<Instruction> routedRows = new ArrayList<>();
     router.discardDirectory();
-    linkTransactionIds(rows);
+    if (status.keyPolicy() == KeyPolicy.UETR_ONLY) {
+      recordMarkers(rows);
+    }
+    bank.recordLinks(
+        rows.stream()
+            .flatMap(row -> row.identifiers().listSpellings(status.keyPolicy()).stream())
+            .toList());
     for (int index = 0; index < rows.size(); index++) {
       try {
         routedRows.add(router.routeRow(rows.get(index)));
@@ -222,35 +235,44 @@ final class FileSubmission {
     return plans;
   }
 
-  private void linkTransactionIds(List<Instruction> rows) {
-    List<String> transactionIds =
-        rows.stream()
-            .map(
-                row ->
-                    row.identifiers() instanceof Identifiers.Transaction ids
-                        ? ids.transactionId()
-                        : "")
-            .toList();
-    if (status.keyPolicy() == KeyPolicy.UETR_ONLY) {
-      Outcome outcome =
-          HexadecimalTxIds.recordCancellations(
-              IntStream.range(0, rows.size())
-                  .mapToObj(
-                      index ->
-                          HexadecimalTxIds.createMarker(
-                              rows.get(index).transfer().id(), transactionIds.get(index)))
-                  .flatMap(Stream::ofNullable),
-              bank::submit);
-      if (outcome != null) {
-        throw new CommandFailure(
-            "the entry that must precede a hexadecimal TxId is "
-                + InstructionResult.describePending(outcome));
-      }
-    } else if (!HexadecimalTxIds.linkTransactionIds(
-        transactionIds, bank::findEntries, bank::submit)) {
+  private void recordMarkers(List<Instruction> rows) {
+    Outcome outcome =
+        HexadecimalTxIds.recordCancellations(
+            rows.stream()
+                .map(row -> HexadecimalTxIds.createMarker(row.transfer().id(), getTransactionId(row)))
+                .flatMap(Stream::ofNullable),
+            bank::submit);
+    if (outcome != null) {
       throw new CommandFailure(
-          "a hexadecimal TxId needs an entry before its payment, and that has no receipt");
+          "the entry that must precede a hexadecimal TxId is "
+              + InstructionResult.describePending(outcome));
     }
+  }
+
+  /** A failure changes no result, and a resend repeats the links. */
+  private void linkOmittedUuids(List<InstructionResult> results) {
+    List<UuidSpellings> omittedUuids =
+        results.stream()
+            .filter(result -> result.receipt() != null)
+            .map(InstructionResult::instruction)
+            .filter(row -> !UuidSpellings.listForTransactionId(getTransactionId(row)).isEmpty())
+            .flatMap(
+                row -> {
+                  Transfer sent = createTransfer(row);
+                  List<UUID> keys = new PaymentKeys(sent.id(), sent.alternateId()).toList();
+                  return UuidSpellings.listOmittedUuids(keys, getTransactionId(row)).stream();
+                })
+            .toList();
+    readLedger(
+        () -> {
+          bank.recordLinks(omittedUuids);
+          return true;
+        });
+  }
+
+  /** Returns "" for a row without one. */
+  private static String getTransactionId(Instruction row) {
+    return row.identifiers() instanceof Identifiers.Transaction ids ? ids.transactionId() : "";
   }
 
   private List<RowPlan> planRows(List<Instruction> rows) {
@@ -301,17 +323,23 @@ final class FileSubmission {
                             createResult(
                                 answer, recordedOutcomes.get(answer.plan().row().transfer().id())))
                     .toList()));
-    return readLedger(() -> earlierPayments.reviseResults(results, spool, batch))
-        .orElseGet(() -> results.stream().map(this::withdrawUnrevisedResult).toList());
+    List<InstructionResult> revisedResults =
+        readLedger(() -> earlierPayments.reviseResults(results, spool, batch))
+            .orElseGet(() -> results.stream().map(this::withdrawUnrevisedResult).toList());
+    if (status.keyPolicy() != KeyPolicy.UETR_ONLY) {
+      linkOmittedUuids(revisedResults);
+    }
+    return revisedResults;
   }
 
   /**
    * A resend has its payment's outcome although the directory now routes it differently, or not at
-   * all, and although another spelling has changed its details hash.
+   * all, although another spelling has changed its details hash, and whether or not its call asks
+   * for a reservation.
    */
   private List<InstructionResult> recognizeResends(List<InstructionResult> results) {
     List<InstructionResult> rows =
-        results.stream().filter(FileSubmission::dependsOnDirectory).toList();
+        results.stream().filter(this::mayBeResend).toList();
     if (rows.isEmpty()) {
       return results;
     }
@@ -320,17 +348,35 @@ final class FileSubmission {
             .orElseGet(() -> rows.stream().map(this::withdrawResult).toList())
             .iterator();
     return results.stream()
-        .map(result -> dependsOnDirectory(result) ? resolved.next() : result)
+        .map(result -> mayBeResend(result) ? resolved.next() : result)
         .toList();
   }
 
-  private static boolean dependsOnDirectory(InstructionResult result) {
+  private boolean mayBeResend(InstructionResult result) {
     Route route = result.instruction().route();
+    TransferReceipt payment = result.receipt();
     return result.status() == InstructionResult.Status.REFUSED
         || (result.status() == InstructionResult.Status.CONFLICT
             && ((route != null && !route.hasBothAccounts())
-                || (result.receipt() != null
-                    && isRespelling(result.instruction(), result.receipt().getTransfer()))));
+                || (payment != null
+                    && (isRespelling(result.instruction(), payment.getTransfer())
+                        || hasOtherMode(result.instruction(), payment.getTransfer())))));
+  }
+
+  /** A message does not state whether it is paid at once or reserved; only its call does. */
+  private boolean hasOtherMode(Instruction row, Transfer recorded) {
+    return row.identifiers() instanceof Identifiers.Transaction
+        && recorded.getKind()
+            == (reservationDuration == null ? TransferKind.RESERVATION : TransferKind.PAYMENT);
+  }
+
+  /** Returns the transfer of {@code row}, with the details hash and mode of {@code recorded}. */
+  private Transfer createResend(Instruction row, Transfer recorded) {
+    Transfer transfer = createTransfer(row);
+    if (isRespelling(row, recorded)) {
+      transfer = transfer.withDetailsHash(recorded.detailsHash());
+    }
+    return hasOtherMode(row, recorded) ? transfer.withAction(recorded.action()) : transfer;
   }
 
   private static boolean isRespelling(Instruction row, Transfer recorded) {
@@ -383,8 +429,7 @@ final class FileSubmission {
             : stated;
     Transfer transfer =
         recorded instanceof Outcome.Conflict(TransferReceipt payment)
-                && isRespelling(row, payment.getTransfer())
-            ? createTransfer(row).withDetailsHash(payment.getTransfer().detailsHash())
+            ? createResend(row, payment.getTransfer())
             : createTransfer(row);
     PaymentResolver resolver = resolveTransfer(transfer, entries);
     // One key is recorded, so the submission moves no money. It records the others.
@@ -398,7 +443,7 @@ final class FileSubmission {
 
   /** Replaces each reservation by its end, if it has one. */
   private List<InstructionResult> followReservations(List<InstructionResult> results) {
-    if (reservationDuration == null) {
+    if (results.stream().noneMatch(result -> result.status() == InstructionResult.Status.RESERVED)) {
       return results;
     }
     return results.stream()

@@ -119,7 +119,9 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
     UUID transactionKey =
         requireNonNullElse(
             followUp.ids().findTransactionKey(),
-            requireNonNullElse(payment.alternateId(), payment.id()));
+            PaymentKeys.hasTransactionIdOfUuid(payment)
+                ? payment.id()
+                : requireNonNullElse(payment.alternateId(), payment.id()));
     Predicate<Directory> isRouteValid =
         directory -> !isRouted || followUp.route().payer().mayBeBank(directory, payerBankId);
     if (!hasOwnKey(original, transactionKey)) {

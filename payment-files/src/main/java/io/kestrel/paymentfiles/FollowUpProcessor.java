@@ -148,8 +148,25 @@ final class FollowUpProcessor {
         : TransactionStatus.createConflict(mismatch);
   }
 
-  /** Compares a transaction of the payer's message with the payment that this bank has received. */
+  /**
+   * Compares a transaction of the payer's message with the payment that this bank has received.
+   * Only a settled payment is a credit, so no other status has a clearing system reference.
+   */
   TransactionStatus matchCredit(Instruction row) {
+    TransactionStatus status = matchPayment(row);
+    TransferReceipt entry = status.receipt();
+    if (entry == null || status.state() == State.SETTLED || status.state() == State.PARTLY_SETTLED) {
+      return status;
+    }
+    return new TransactionStatus(
+            status.state() == State.RESERVED ? State.NOT_CREDITED : status.state(),
+            status.reasonCode(),
+            null,
+            status.notes())
+        .withNote("no credit: the entry at position=%d has moved no money".formatted(entry.getPosition()));
+  }
+
+  private TransactionStatus matchPayment(Instruction row) {
     Identifiers.Transaction ids = (Identifiers.Transaction) row.identifiers();
     Route route = requireNonNull(row.route());
     TransactionStatus status =

@@ -141,17 +141,14 @@ final class FollowUpRun {
     List<UUID> keys =
         requests.stream().flatMap(request -> request.ids().listKeys().stream()).distinct().toList();
     try {
-      List<String> transactionIds =
-          requests.stream().map(request -> request.ids().transactionId()).toList();
-      if (keyPolicy != KeyPolicy.UETR_ONLY
-          && !HexadecimalTxIds.linkTransactionIds(
-              transactionIds, ledger::findEntries, ledger::submit)) {
-        return _ -> createPending("unknown: a hexadecimal TxId could not be linked to its payment");
-      }
+      ledger.recordLinks(
+          requests.stream()
+              .flatMap(request -> request.ids().listSpellings(keyPolicy).stream())
+              .toList());
       Verified<Map<UUID, Outcome>> outcomes =
           Retries.awaitRead(() -> bank.findOutcomes(keys), bank.getTimeout());
       return request -> processor.readStatus(request, outcomes);
-    } catch (CompletionException exception) {
+    } catch (CompletionException | CommandFailure exception) {
       return _ -> {
         throw exception;
       };

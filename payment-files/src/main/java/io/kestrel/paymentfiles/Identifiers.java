@@ -1,5 +1,7 @@
 package io.kestrel.paymentfiles;
 
+import io.kestrel.protocol.transfer.KeyPolicy;
+import io.kestrel.client.UuidSpellings;
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.paymentfiles.iso20022.PaymentIds;
 import io.kestrel.protocol.codec.ByteReader;
@@ -7,6 +9,7 @@ import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +18,16 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Identifiers extends Encodable {
   int MAX_TEXT_BYTES = 256;
 
+  /** Returns the spellings that are linked before a submission, for a bank with {@code policy}. */
+  List<UuidSpellings> listSpellings(@Nullable KeyPolicy policy);
+
   /** {@code id} is empty in a {@code --batch}. */
   record CsvRow(String id) implements Identifiers {
+    @Override
+    public List<UuidSpellings> listSpellings(@Nullable KeyPolicy policy) {
+      return Optional.ofNullable(PaymentKeys.findUuid(id)).map(UuidSpellings::createForUuid).stream().toList();
+    }
+
     @Override
     public void encode(ByteWriter writer) {
       writer.writeBoolean(true).writeString(id);
@@ -33,6 +44,16 @@ public sealed interface Identifiers extends Encodable {
     /** Returns the keys of the UETR and of the TxId, in that order, as far as they are present. */
     List<UUID> listKeys() {
       return Stream.concat(Stream.ofNullable(findUetr()), Stream.ofNullable(findTransactionKey()))
+          .toList();
+    }
+
+    @Override
+    public List<UuidSpellings> listSpellings(@Nullable KeyPolicy policy) {
+      return Stream.concat(
+              Stream.ofNullable(findUetr()).map(UuidSpellings::createForUuid),
+              UuidSpellings.listForTransactionId(
+                  policy == KeyPolicy.UETR_ONLY ? null : transactionId)
+                  .stream())
           .toList();
     }
 

@@ -1,5 +1,7 @@
 package io.kestrel.paymentfiles;
 
+import io.kestrel.command.CommandFailure;
+import io.kestrel.client.UuidSpellings;
 import io.kestrel.client.Directory;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
@@ -72,4 +74,30 @@ public interface LedgerClient {
 
   /** Returns the entry that has each of any number of keys, be it a duplicate or a claim. */
   Map<UUID, TransferReceipt> findEntries(List<UUID> keys);
+
+  /**
+   * Like {@link #findEntries}, but an absence need only cover the ledger of {@link #readStatus} and
+   * of this client's receipts.
+   */
+  default Map<UUID, TransferReceipt> findEntriesInRegion(List<UUID> keys) {
+    return findEntries(keys);
+  }
+
+  /** Blocks for {@link UuidSpellings#recordLinks}. A missing receipt is a {@link CommandFailure}. */
+  default void recordLinks(List<UuidSpellings> spellings) {
+    Optional<Outcome> failure =
+        UuidSpellings.recordLinks(
+                spellings,
+                keys -> CompletableFuture.completedFuture(findEntriesInRegion(keys)),
+                this::submitLink)
+            .join();
+    if (failure.orElse(null) instanceof Outcome.Unknown(String detail)) {
+      throw new CommandFailure(detail);
+    }
+  }
+
+  /** Submits an entry whose outcome is not that of a row. */
+  default CompletableFuture<Outcome> submitLink(Transfer link) {
+    return submit(link);
+  }
 }

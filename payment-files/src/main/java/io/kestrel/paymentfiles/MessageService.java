@@ -1,5 +1,6 @@
 package io.kestrel.paymentfiles;
 
+import io.kestrel.command.LookupBatcher;
 import io.kestrel.client.BankCall;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.BankIdentity;
@@ -89,13 +90,12 @@ public final class MessageService implements AutoCloseable {
    */
   public record Answer(String report, Set<State> states, Set<ErrorCode> readErrorCodes) {}
 
-  private static final long LOOKUP_LINGER_MILLIS = 5;
-
   /** A healthy home can still show that the payments of a late message are recorded. */
   private static final long MIN_READ_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final BankClient bank;
   private final LookupBatcher lookups;
+  private final LookupBatcher regionalLookups;
   private final EarlierPayments.Factory earlierPayments;
   private final BankStateCache cache;
 
@@ -103,11 +103,9 @@ public final class MessageService implements AutoCloseable {
     this.bank = bank;
     this.earlierPayments = earlierPayments;
     cache = new BankStateCache(bank);
-    lookups =
-        new LookupBatcher(
-            new SdkLedgerClient(bank, cache)::readPage,
-            CompletableFuture.delayedExecutor(
-                LOOKUP_LINGER_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread));
+    SdkLedgerClient reader = new SdkLedgerClient(bank, cache);
+    lookups = new LookupBatcher(reader::readPage);
+    regionalLookups = new LookupBatcher(reader::readRegionalPage);
   }
 
   /**
@@ -213,6 +211,11 @@ public final class MessageService implements AutoCloseable {
     @Override
     Map<UUID, TransferReceipt> readPage(List<UUID> keys) {
       return limitSharedRead(lookups.findEntries(keys)).join();
+    }
+
+    @Override
+    public Map<UUID, TransferReceipt> findEntriesInRegion(List<UUID> keys) {
+      return limitSharedRead(regionalLookups.findEntries(keys)).join();
     }
 
     @Override

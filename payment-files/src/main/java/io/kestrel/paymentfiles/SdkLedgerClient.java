@@ -1,5 +1,6 @@
 package io.kestrel.paymentfiles;
 
+import java.util.function.Function;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.BankIdentity;
 import io.kestrel.client.Directory;
@@ -33,6 +34,7 @@ class SdkLedgerClient implements LedgerClient {
 
   private final BankClient bank;
   private final LookupSizer lookupSizer = new LookupSizer(System::nanoTime);
+  private final LookupSizer regionalLookupSizer = new LookupSizer(System::nanoTime);
   private final BankStateCache cache;
 
   /** The one that this client has used last. Guarded by this. */
@@ -165,10 +167,28 @@ class SdkLedgerClient implements LedgerClient {
 
   @Override
   public Map<UUID, TransferReceipt> findEntries(List<UUID> keys) {
+    return readPages(keys, lookupSizer, this::readPage);
+  }
+
+  @Override
+  public Map<UUID, TransferReceipt> findEntriesInRegion(List<UUID> keys) {
+    return readPages(keys, regionalLookupSizer, this::readRegionalPage);
+  }
+
+  private static Map<UUID, TransferReceipt> readPages(
+      List<UUID> keys, LookupSizer sizer, Function<List<UUID>, Map<UUID, TransferReceipt>> reader) {
     Map<UUID, TransferReceipt> entries = new HashMap<>();
-    lookupSizer.readPages(
-        keys.stream().distinct().toList(), page -> entries.putAll(readPage(page)));
+    sizer.readPages(keys.stream().distinct().toList(), page -> entries.putAll(reader.apply(page)));
     return entries;
+  }
+
+  Map<UUID, TransferReceipt> readRegionalPage(List<UUID> keys) {
+    return Retries.awaitRead(() -> bank.findEntriesInRegion(keys), bank.getTimeout());
+  }
+
+  @Override
+  public final CompletableFuture<Outcome> submitLink(Transfer link) {
+    return bank.submit(link);
   }
 
   /** Looks up at most {@link BankClient#MAX_LOOKUP_COUNT} keys. */

@@ -18,7 +18,8 @@ class HistoryLinkerTest extends FileScenario {
   @Test
   void hexadecimalIdOfTheFourthReleaseIsNotPaidAgainAsATxId() {
     String digits = "ab".repeat(16);
-    PaymentKeys keys = PaymentKeys.findFourthReleaseKeys(digits);
+    UUID uuid = PaymentKeys.findUuid(digits);
+    PaymentKeys keys = new PaymentKeys(uuid, PaymentKeys.findFirstReleaseKey(uuid));
     submitPayment(keys.id(), keys.alternateId());
 
     linkHistory();

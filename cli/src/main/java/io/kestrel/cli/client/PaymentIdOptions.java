@@ -68,7 +68,7 @@ final class PaymentIdOptions {
   /** Returns a random identifier if no option is set. */
   PaymentIdentifier parseOrCreateIdentifier() {
     return isEmpty()
-        ? PaymentIdentifier.parseAnyId(UUID.randomUUID().toString())
+        ? PaymentIdentifier.createRandom()
         : parseIdentifier();
   }
 }

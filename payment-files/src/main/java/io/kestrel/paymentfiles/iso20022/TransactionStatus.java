@@ -39,6 +39,8 @@ public record TransactionStatus(
     REFUSED("RJCT"),
     /** A status request found nothing, but an open submission may still be recorded. */
     NOT_RECORDED("PDNG"),
+    /** A match found an open reservation, which may still end unpaid. */
+    NOT_CREDITED("PDNG"),
     /** It may resend a payment of a release before 0.4.0. */
     HELD("PDNG"),
     /** The original cannot be looked up, so an earlier message may have taken effect. */

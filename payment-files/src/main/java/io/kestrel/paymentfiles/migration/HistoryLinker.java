@@ -1,5 +1,6 @@
 package io.kestrel.paymentfiles.migration;
 
+import io.kestrel.client.UuidSpellings;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.TransferReceipt;
@@ -31,8 +32,8 @@ public record HistoryLinker(
    */
   public void linkEntries(List<TransferReceipt> entries) {
     List<Transfer> transfers = entries.stream().map(TransferReceipt::getTransfer).toList();
-    if (!HexadecimalTxIds.linkTransactionIds(listHexadecimalIds(transfers), entryReader, submitter)
-        || HexadecimalTxIds.recordCancellations(streamUetrLinks(transfers), submitter) != null) {
+    Stream<Transfer> links = Stream.concat(streamTxIdLinks(transfers), streamUetrLinks(transfers));
+    if (HexadecimalTxIds.recordCancellations(links, submitter) != null) {
       throw new CommandFailure(
           "a link to an earlier payment has no receipt; run the command again");
     }
@@ -51,7 +52,7 @@ public record HistoryLinker(
   }
 
   /** The entry does not show the letter case of the ID that release 0.4.0 got. */
-  private static List<String> listHexadecimalIds(List<Transfer> transfers) {
+  private static Stream<Transfer> streamTxIdLinks(List<Transfer> transfers) {
     return transfers.stream()
         .filter(
             transfer ->
@@ -59,9 +60,10 @@ public record HistoryLinker(
                     && transfer
                         .alternateId()
                         .equals(PaymentKeys.findFirstReleaseKey(transfer.id())))
-        .map(transfer -> transfer.id().toString().replace("-", ""))
-        .flatMap(digits -> Stream.of(digits, digits.toUpperCase(Locale.ROOT)))
-        .toList();
+        .flatMap(
+            transfer ->
+                UuidSpellings.createForUuid(transfer.id()).otherKeys().stream()
+                    .map(key -> Transfer.createCancellation(transfer.id(), key).withDerivedId(true)));
   }
 
   /** A claim that added a UETR to a payment's TxId has no link, so another ID takes one for it. */

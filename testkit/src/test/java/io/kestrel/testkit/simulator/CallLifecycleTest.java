@@ -53,6 +53,7 @@ class CallLifecycleTest {
     SUBMIT,
     RESUBMIT,
     SUBMIT_WHILE,
+    SUBMIT_WITH_SPELLINGS,
     SUBMIT_AFTER_READS,
     CANCEL_TRANSFER,
     CANCEL_TRANSFER_BY_ID,
@@ -71,7 +72,9 @@ class CallLifecycleTest {
     CHECK_WRITABLE,
     EXPORT_COMPACT_RECEIPT,
     EXPORT_RECEIPT,
+    FIND_CREDIT,
     FIND_ENTRIES,
+    FIND_ENTRIES_IN_REGION,
     FIND_INCOMING_PAYMENT,
     FIND_NEXT_INCOMING_PAYMENT,
     FIND_OUTCOMES,
@@ -213,6 +216,8 @@ class CallLifecycleTest {
       case EXPORT_COMPACT_RECEIPT -> bank.exportCompactReceipt(reservation);
       case EXPORT_RECEIPT -> bank.exportReceipt(reservation);
       case FIND_ENTRIES -> bank.findEntries(List.of(ID));
+      case FIND_ENTRIES_IN_REGION -> bank.findEntriesInRegion(List.of(ID));
+      case FIND_CREDIT -> bank.findCredit(OTHER_BANK_ID, reservation.getTransfer().id());
       case FIND_INCOMING_PAYMENT -> bank.findIncomingPayment(OTHER_BANK_ID, ID);
       case FIND_NEXT_INCOMING_PAYMENT -> bank.findNextIncomingPayment(0, ID);
       case FIND_OUTCOMES -> bank.findOutcomes(List.of(ID));
@@ -346,6 +351,7 @@ class CallLifecycleTest {
     return switch (operation) {
       case SUBMIT -> bank.submit(payment);
       case SUBMIT_WHILE -> bank.submitWhile(payment, () -> true);
+      case SUBMIT_WITH_SPELLINGS -> bank.submitWithSpellings(payment, null);
       case RESUBMIT -> bank.resubmit(payment);
       case SUBMIT_AFTER_READS ->
           bank.submitAfterReads(

@@ -1,5 +1,6 @@
 package io.kestrel.client.internal.lookup;
 
+import io.kestrel.client.internal.session.ClusterSession;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
 import io.kestrel.client.internal.read.LedgerReads;
@@ -62,6 +63,29 @@ public record TransferReads(
         ? CompletableFuture.completedFuture(results)
         : decideKeys(callContext, head, bankId, openKeys, results)
             .thenCompose(ignored -> followKeys(callContext, head, bankId, keys, results));
+  }
+
+  /** Decides {@code keys} by f + 1 voters that have executed the connection's verified ledger. */
+  public CompletableFuture<LookupResults> pollKeys(
+      CallContext callContext, int bankId, List<UUID> keys) {
+    LookupResults results = new LookupResults();
+    return callContext.retryUntilPresent(
+        scheduler,
+        () -> {
+          ClusterSession session = router.findSettledBankSession(bankId);
+          if (session == null) {
+            return CompletableFuture.completedFuture(Optional.empty());
+          }
+          List<UUID> openKeys = keys.stream().filter(key -> !results.isDecided(key)).toList();
+          return results
+              .createLookup(session, trustedState, bankId, openKeys)
+              .start(scheduler, callContext)
+              .thenApply(
+                  ignored ->
+                      keys.stream().allMatch(results::isDecided)
+                          ? Optional.of(results)
+                          : Optional.empty());
+        });
   }
 
   /** Adds to {@code results} the entry or the absence of each of {@code keys}. */

@@ -66,6 +66,18 @@ public record SettlementReader(ConnectionCore core, CallContext callContext, Che
                         .thenApply(receipts -> Optional.of(receipts.get(0))));
   }
 
+  /** Replaces a reservation by its commit, or by nothing. */
+  public CompletableFuture<Optional<TransferReceipt>> findCredit(SettlementQuery query) {
+    return findIncomingPayment(query)
+        .thenCompose(
+            payment ->
+                payment.isEmpty() || payment.get().getResult() != ResultCode.RESERVED
+                    ? CompletableFuture.completedFuture(payment)
+                    : readReservation(payment.get().getPosition())
+                        .thenApply(
+                            status -> status.end().filter(end -> end.getResult() == ResultCode.OK)));
+  }
+
   private static GroupStatus describeGroup(TransferReceipt receipt) {
     boolean isSettled = receipt.getResult() == ResultCode.GROUP_SETTLED;
     return new GroupStatus(

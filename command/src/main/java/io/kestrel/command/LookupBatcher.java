@@ -1,5 +1,8 @@
-package io.kestrel.paymentfiles;
+package io.kestrel.command;
 
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Gatherers;
+import java.util.HashMap;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.TransferReceipt;
 import java.util.HashSet;
@@ -14,10 +17,13 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges the look-ups of concurrent messages. Each payment of a bank with history from before 0.4.0
- * needs one, so separate look-ups would limit it to its read quota. Thread-safe.
+ * Merges the look-ups of concurrent calls. Most payments need one, so separate look-ups would limit
+ * a bank's payments to its read quota. Thread-safe.
  */
-final class LookupBatcher {
+public final class LookupBatcher {
+  /** Limits a gateway to 500 look-ups a second that are not full, a quarter of the read quota. */
+  private static final long LINGER_MILLIS = 2;
+
   private record Batch(Set<UUID> keys, CompletableFuture<Map<UUID, TransferReceipt>> entries) {}
 
   private final Function<List<UUID>, Map<UUID, TransferReceipt>> reader;
@@ -25,6 +31,14 @@ final class LookupBatcher {
 
   /** The batch whose read has not started. Guarded by this. */
   private @Nullable Batch openBatch;
+
+  /** {@code reader} blocks, and gets at most {@link BankClient#MAX_LOOKUP_COUNT} keys. */
+  public LookupBatcher(Function<List<UUID>, Map<UUID, TransferReceipt>> reader) {
+    this(
+        reader,
+        CompletableFuture.delayedExecutor(
+            LINGER_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread));
+  }
 
   /**
    * {@code reader} blocks. The delay of {@code delayedExecutor}, which runs it, is how long a batch
@@ -35,11 +49,23 @@ final class LookupBatcher {
     this.delayedExecutor = delayedExecutor;
   }
 
-  /**
-   * Finds the entries of at most {@link BankClient#MAX_LOOKUP_COUNT} keys, by a read that starts
-   * after this call.
-   */
-  synchronized CompletableFuture<Map<UUID, TransferReceipt>> findEntries(List<UUID> keys) {
+  /** Finds the entries of any number of keys, by reads that start after this call. */
+  public CompletableFuture<Map<UUID, TransferReceipt>> findEntries(List<UUID> keys) {
+    return keys.stream()
+        .gather(Gatherers.windowFixed(BankClient.MAX_LOOKUP_COUNT))
+        .map(this::addPage)
+        .reduce((left, right) -> left.thenCombine(right, LookupBatcher::mergeEntries))
+        .orElseGet(() -> CompletableFuture.completedFuture(Map.of()));
+  }
+
+  private static Map<UUID, TransferReceipt> mergeEntries(
+      Map<UUID, TransferReceipt> left, Map<UUID, TransferReceipt> right) {
+    Map<UUID, TransferReceipt> entries = new HashMap<>(left);
+    entries.putAll(right);
+    return entries;
+  }
+
+  private synchronized CompletableFuture<Map<UUID, TransferReceipt>> addPage(List<UUID> keys) {
     if (openBatch == null || openBatch.keys.size() + keys.size() > BankClient.MAX_LOOKUP_COUNT) {
       Batch batch = new Batch(new HashSet<>(), new CompletableFuture<>());
       openBatch = batch;

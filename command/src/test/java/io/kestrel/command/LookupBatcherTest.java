@@ -1,4 +1,4 @@
-package io.kestrel.paymentfiles;
+package io.kestrel.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
