@@ -8,8 +8,9 @@
 
 **Fix.** A match uses the easternmost offset. A further such test got the same error for the payer's own resend on a more western machine. A date that only the machine's time zone puts in the future is now an error unless the transaction is recorded.
 
-**What remains.** A pacs.004, and a `BizPrcgDt` without an offset, still get the error until that machine's date or time. A return's ID depends on its original, which the validation does not read. Nothing is sent, and a later repeat has the return's outcome. `Iso20022Test.westernMachineRepeatsARecordedReturn` is expected to fail.
+**Second fix.** A pacs.004, and any message with a `BizPrcgDt` without an offset, still got the error. The ID of a follow-up depends on its original, which the validation does not read. Such a transaction now carries the error into its run, and gets `RJCT` with `FF01` only if it would take effect.
+Judging every return by the easternmost zone would have been shorter, but would settle one up to a day before its date.
 
 **Cost.** A payment with tomorrow's date may need a look-up for its error.
 
-**Test.** `Iso20022Test.payeeWestOfThePayerMatchesItsPayment` and `westernMachineRepeatsOnlyARecordedPayment`.
+**Test.** `Iso20022Test.payeeWestOfThePayerMatchesItsPayment`, `westernMachineRepeatsOnlyARecordedPayment`, `westernMachineRepeatsARecordedReturn` and `westernMachineRepeatsOnlyRecordedMessagesWithALocalProcessingTime`.

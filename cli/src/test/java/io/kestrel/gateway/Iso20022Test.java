@@ -1,5 +1,8 @@
 package io.kestrel.gateway;
 
+import org.apache.commons.lang3.StringUtils;
+import java.time.format.DateTimeFormatter;
+import java.time.LocalDateTime;
 import static io.kestrel.gateway.IsoMessages.createMessage;
 import static io.kestrel.gateway.IsoMessages.listValues;
 import static io.kestrel.gateway.IsoMessages.validateDocument;
@@ -750,9 +753,6 @@ class Iso20022Test {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "See journal/bugs/foreign-reference-rejects-paid-return.md.",
-      withExceptions = AssertionError.class)
   void answerWithANewMsgIdKeepsItsOutcomeAfterTheLedgerReachesItsForeignReference()
       throws IOException {
     UUID uetr = UUID.randomUUID();
@@ -810,18 +810,14 @@ class Iso20022Test {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A return's date is checked before its original is read.",
-      withExceptions = AssertionError.class)
   void westernMachineRepeatsARecordedReturn() throws Exception {
     UUID uetr = UUID.randomUUID();
     assertFile(1, createMessage("pacs008", uetr), 0, "ACSC");
     String order = addEasternDate(createMessage("pacs004", uetr));
-    if (!postInTimeZone(2, "GMT+14:00", order).equals(List.of(200))) {
-      throw new IllegalStateException("the first return did not settle");
-    }
+    assertThat(postInTimeZone(2, "GMT+14:00", order)).containsExactly(200);
 
-    assertThat(postInTimeZone(2, "GMT-12:00", order)).containsExactly(200);
+    String newOrder = order.replace("RETURN-1", "RETURN-2").replace("6.00", "1.00");
+    assertThat(postInTimeZone(2, "GMT-12:00", order, newOrder)).containsExactly(200, 400);
   }
 
   private static String addEasternDate(String message) {
@@ -843,6 +839,32 @@ class Iso20022Test {
       }
     }
     return statuses;
+  }
+
+  @Test
+  void westernMachineRepeatsOnlyRecordedMessagesWithALocalProcessingTime() throws Exception {
+    UUID uetr = UUID.randomUUID();
+    UUID openUetr = UUID.randomUUID();
+    assertFile(1, createMessage("pacs009", uetr), 0, "ACSP", "--reserve-for=1h");
+    assertFile(1, createMessage("pacs009", openUetr), 0, "ACSP", "--reserve-for=1h");
+    String payment = addEasternProcessingTime("pacs008", UUID.randomUUID());
+    String answer = addEasternProcessingTime("pacs002", uetr);
+    assertThat(postInTimeZone(1, "GMT+14:00", payment)).containsExactly(200);
+    assertThat(postInTimeZone(2, "GMT+14:00", answer)).containsExactly(200);
+
+    assertThat(
+            postInTimeZone(
+                1, "GMT-12:00", payment, addEasternProcessingTime("pacs008", UUID.randomUUID())))
+        .containsExactly(200, 400);
+    assertThat(postInTimeZone(2, "GMT-12:00", answer, addEasternProcessingTime("pacs002", openUetr)))
+        .containsExactly(200, 400);
+  }
+
+  private static String addEasternProcessingTime(String exampleName, UUID id) throws IOException {
+    String message = createMessage(exampleName, id);
+    LocalDateTime time = LocalDateTime.now(ZoneOffset.ofHours(13));
+    return "<Envelope><AppHdr xmlns='urn:iso:std:iso:20022:tech:xsd:head.001.001.02'><BizPrcgDt>%s</BizPrcgDt></AppHdr>%s</Envelope>"
+        .formatted(DateTimeFormatter.ISO_DATE_TIME.format(time), message.substring(message.indexOf("<Document")));
   }
 
   @Test
@@ -932,13 +954,15 @@ class Iso20022Test {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "See journal/bugs/numbered-payment-blocks-payee.md.",
-      withExceptions = AssertionError.class)
   void earlierNumberedPaymentBlocksNoMatchOfAnEqualTxId() throws IOException {
     String message = createMessage("pacs008", payByNumberAndByUetr("1001"));
 
     assertFile(2, addTransactionId(message, "1001"), 0, "ACSC", "--match");
+    String order =
+        createMessage("pacs004", UUID.fromString(listValues(message, "UETR").getFirst()))
+            .replace("<OrgnlUETR>", "<OrgnlTxId>1001</OrgnlTxId><OrgnlUETR>");
+    assertFile(2, order, 0, "ACSC");
+    assertFile(2, order.replaceAll("<OrgnlUETR>.*", ""), 1, "PDNG RC01");
   }
 
   @Test
@@ -946,15 +970,20 @@ class Iso20022Test {
     String order =
         createMessage("pacs004", payByNumberAndByUetr("1002"))
             .replace("<OrgnlUETR>", "<OrgnlTxId>1002</OrgnlTxId><OrgnlUETR>");
-    assertFile(2, order.replaceAll("<OrgnlUETR>.*", ""), 0, "ACSC");
+    String orderByTxId = order.replaceAll("<OrgnlUETR>.*", "");
+    String position =
+        StringUtils.substringBetween(assertFile(2, orderByTxId, 1, "PDNG RC01"), "position=", ",");
+    assertFile(
+        2,
+        order.replaceAll("<OrgnlUETR>.*", "<OrgnlClrSysRef>" + position + "</OrgnlClrSysRef>"),
+        0,
+        "ACSC");
 
     assertFile(2, order, 1, "RJCT AM05");
+    assertThat(assertFile(2, orderByTxId, 0, "ACSC")).contains("already_settled");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "See journal/bugs/numbered-payment-blocks-payee.md.",
-      withExceptions = AssertionError.class)
   void returnByUetrIsNotRepeatedForANumberedPaymentWithItsTxId() throws IOException {
     String order = createMessage("pacs004", payByNumberAndByUetr("1003"));
     assertFile(2, order, 0, "ACSC");

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param returnedAmount null except in a pacs.004
  * @param returnId the {@code RtrId}, or empty
  * @param code the reason code of a pacs.004 or the status of a pacs.002, or empty
+ * @param timeError empty unless a date or time is in the future in this machine's time zone, but
+ *     not in all. The transaction is then valid only as a resend.
  */
 record FollowUp(
     Identifiers.Transaction ids,
@@ -29,9 +31,11 @@ record FollowUp(
     @Nullable Amount originalAmount,
     @Nullable Amount returnedAmount,
     String returnId,
-    String code)
+    String code,
+    String timeError)
     implements Encodable {
   static final String REJECTION_CODE = "RJCT";
+  private static final int MAX_ERROR_BYTES = 1024;
 
   record Amount(long minorUnits, String currency) implements Encodable {
     static Amount decode(ByteReader reader) {
@@ -57,12 +61,13 @@ record FollowUp(
         reader.readOptional(Amount::decode),
         reader.readOptional(Amount::decode),
         reader.readString(Identifiers.MAX_TEXT_BYTES),
-        reader.readString(Identifiers.MAX_TEXT_BYTES));
+        reader.readString(Identifiers.MAX_TEXT_BYTES),
+        reader.readString(MAX_ERROR_BYTES));
   }
 
   FollowUp withoutPosition() {
     return new FollowUp(
-        ids, Entry.NO_POSITION, route, originalAmount, returnedAmount, returnId, code);
+        ids, Entry.NO_POSITION, route, originalAmount, returnedAmount, returnId, code, timeError);
   }
 
   /** Returns null unless this transaction states another amount than {@code original} has. */
@@ -86,6 +91,7 @@ record FollowUp(
         .writeOptional(originalAmount)
         .writeOptional(returnedAmount)
         .writeString(returnId)
-        .writeString(code);
+        .writeString(code)
+        .writeString(timeError);
   }
 }

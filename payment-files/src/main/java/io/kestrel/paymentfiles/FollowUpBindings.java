@@ -43,7 +43,6 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
 
   /** {@code name} tells the follow-ups of one original apart. */
   static UUID deriveKey(FollowUp followUp, String name) {
-
     return PaymentKeys.deriveKey(
         "follow-up",
         String.join(
@@ -53,6 +52,19 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
             Long.toString(followUp.position()),
             Long.toString(followUp.route().payer().statedAccount()),
             name));
+  }
+
+  /**
+   * Returns the key that shows that a pacs.002 with these identifiers had a clearing system
+   * reference that named no credit. Unlike its binding's, it does not depend on the {@code MsgId}.
+   */
+  static UUID deriveForeignReferenceKey(FollowUp followUp) {
+    return deriveKey(followUp, "foreign-reference");
+  }
+
+  /** Records that key, or throws {@link CommandFailure}. */
+  void markForeignReference(FollowUp answer) {
+    recordBinding(Transfer.createCancellation(deriveForeignReferenceKey(answer), null), _ -> true);
   }
 
   /**

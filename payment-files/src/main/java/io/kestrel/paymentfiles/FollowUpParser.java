@@ -44,7 +44,7 @@ final class FollowUpParser {
     groupReasonCode = group.getText("RtrRsnInf", "Rsn", "Cd");
   }
 
-  FollowUp parseTransaction(MessageKind kind, MessageElement header, MessageElement transaction) {
+  FollowUp parseTransaction(MessageKind kind, MessageElement header, MessageElement transaction, String timeError) {
     validateOriginalName(transaction.getText("OrgnlGrpInf", "OrgnlMsgNmId"));
     Identifiers.Transaction ids =
         new Identifiers.Transaction(
@@ -83,7 +83,8 @@ final class FollowUpParser {
             ? parseStatus(transaction)
             : transaction.findElement("RtrRsnInf") == null
                 ? groupReasonCode
-                : transaction.getText("RtrRsnInf", "Rsn", "Cd"));
+                : transaction.getText("RtrRsnInf", "Rsn", "Cd"),
+        timeError);
   }
 
   private String parseStatus(MessageElement transaction) {

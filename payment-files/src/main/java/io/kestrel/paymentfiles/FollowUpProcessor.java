@@ -238,10 +238,23 @@ final class FollowUpProcessor {
     String name =
         order.returnId().isEmpty() ? "amount=" + amount.minorUnits() : "id=" + order.returnId();
     TransferReceipt payment =
-        bindOriginal(order, "return," + name, original -> deriveId("return", original, name));
+        bindOriginal(
+            order,
+            incoming.omitForeignReference(order),
+            "return," + name,
+            original -> deriveId("return", original, name));
     UUID id = deriveId("return", payment, name);
     TransferReceipt recorded = findRecordedEntry(id);
+    if (recorded == null
+        && !order.timeError().isEmpty()
+        && incoming.ledger().findEntries(List.of(id)).isEmpty()) {
+      throw createTimeRefusal(order);
+    }
     return new Step(payment.getPosition(), () -> returnPayment(order, payment, id, recorded));
+  }
+
+  private static RefusalException createTimeRefusal(FollowUp followUp) {
+    return new RefusalException("FF01", followUp.timeError());
   }
 
   /**
@@ -333,9 +346,18 @@ final class FollowUpProcessor {
 
   /** Finds the original of a pacs.002. */
   Step prepareAnswer(FollowUp answer, String messageId) {
+    FollowUp confirmed = incoming.omitForeignReference(answer);
     TransferReceipt reservation =
         bindOriginal(
-            answer, "answer," + messageId, original -> deriveAnswerId(answer, original, messageId));
+            answer,
+            confirmed,
+            "answer," + messageId,
+            original -> deriveAnswerId(answer, original, messageId));
+    if (confirmed.position() != answer.position()
+        && incoming.readLatestEntry(reservation).getResult() == ResultCode.RESERVED) {
+      // A credit may take that position before a resend with another MsgId.
+      bindings.markForeignReference(answer);
+    }
     return new Step(
         reservation.getPosition(), () -> answerReservation(answer, reservation, messageId));
   }
@@ -344,9 +366,13 @@ final class FollowUpProcessor {
   private TransactionStatus answerReservation(
       FollowUp answer, TransferReceipt reservation, String messageId) {
     boolean isRejection = answer.code().equals(FollowUp.REJECTION_CODE);
-    TransferReceipt latest = reservation;
+    boolean isEarly = !answer.timeError().isEmpty();
+    TransferReceipt latest = isEarly ? incoming.readLatestEntry(reservation) : reservation;
     String note = "";
     if (latest.getResult() == ResultCode.RESERVED) {
+      if (isEarly) {
+        throw createTimeRefusal(answer);
+      }
       // A reservation ends once under any IDs, so a new MsgId may repeat a failed commit.
       UUID id = deriveAnswerId(answer, reservation, messageId);
       Outcome outcome =
@@ -377,15 +403,15 @@ final class FollowUpProcessor {
     };
   }
 
-  /** Returns the original that the transaction had when it was first executed. */
+  /**
+   * Returns the original that the transaction had when it was first executed.
+   *
+   * @param confirmed {@code stated} without a clearing system reference that names no credit
+   */
   private TransferReceipt bindOriginal(
-      FollowUp followUp, String name, Function<TransferReceipt, UUID> deriveId) {
+      FollowUp stated, FollowUp confirmed, String name, Function<TransferReceipt, UUID> deriveId) {
     return new OriginalResolver(
-            incoming,
-            bindings,
-            incoming.omitForeignReference(followUp),
-            FollowUpBindings.deriveKey(followUp, name),
-            deriveId)
+            incoming, bindings, confirmed, FollowUpBindings.deriveKey(stated, name), deriveId)
         .bindOriginal();
   }
 

@@ -104,7 +104,7 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
           "bank %d has received no payment or reservation with these identifiers from this payer"
               .formatted(bank.getBankId()));
     }
-    if (payments.size() == 2 && isReusedTxId(payments.getFirst(), payments.getLast())) {
+    if (payments.size() == 2 && isReusedTxId(ids, payments.getFirst(), payments.getLast())) {
       payments = payments.subList(0, 1);
     }
     List<Long> positions =
@@ -123,14 +123,28 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
   }
 
   /**
-   * A bank that keys on UETRs alone may reuse a TxId that a release before 0.4.0 has paid. Such a
-   * release also paid several UETRs with one TxId, in any order.
+   * A bank that keys on UETRs alone may reuse a TxId that it has paid as an ID, or with a release
+   * before 0.4.0. Such a release also paid several UETRs with one TxId, in any order.
    */
-  private static boolean isReusedTxId(TransferReceipt uetrPayment, TransferReceipt txIdPayment) {
+  private boolean isReusedTxId(
+      Identifiers.Transaction ids, TransferReceipt uetrPayment, TransferReceipt txIdPayment) {
     return uetrPayment.getTransfer().alternateId() == null
-        && (txIdPayment.getPosition() < uetrPayment.getPosition()
-            || LegacyReferences.mayBeDerived(uetrPayment.getTransfer()))
-        && LegacyReferences.mayBeDerived(txIdPayment.getTransfer());
+        && (hasTxIdAsId(ids, txIdPayment)
+            || ((txIdPayment.getPosition() < uetrPayment.getPosition()
+                    || LegacyReferences.mayBeDerived(uetrPayment.getTransfer()))
+                && LegacyReferences.mayBeDerived(txIdPayment.getTransfer())));
+  }
+
+  /**
+   * Returns whether the payer passed the text of the TxId as the ID of {@code payment}. That sets
+   * no key policy, so the payer may have used the TxId for another payment too.
+   */
+  boolean hasTxIdAsId(Identifiers.Transaction ids, TransferReceipt payment) {
+    Transfer transfer = readPayersEntry(payment).getTransfer();
+    UUID alternateId = transfer.alternateId();
+    return transfer.hasDerivedId()
+        && alternateId != null
+        && alternateId.equals(ids.findTransactionKey());
   }
 
   /**
@@ -198,7 +212,7 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
         .toList();
   }
 
-  private Optional<TransferReceipt> findByKey(int payerBankId, UUID key) {
+  Optional<TransferReceipt> findByKey(int payerBankId, UUID key) {
     return awaitPayment(() -> bank.findIncomingPayment(payerBankId, key));
   }
 

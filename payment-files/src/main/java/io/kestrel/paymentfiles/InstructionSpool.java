@@ -137,29 +137,15 @@ public final class InstructionSpool implements Closeable {
     }
   }
 
-  /**
-   * Notes the IllegalArgumentException of {@code check} as a {@link DeferredError}, and then
-   * returns false.
-   */
-  boolean runCheckUnlessRecorded(int line, Instruction row, Runnable check) {
-    try {
-      check.run();
-      return true;
-    } catch (IllegalArgumentException exception) {
-      addDeferredError(line, row, String.valueOf(exception.getMessage()));
-      return false;
-    }
-  }
-
   void addDeferredError(Instruction row, String message) {
-    addDeferredError(row.line(), row, message);
+    addDeferredError(row.line(), row.listKeys(), message);
   }
 
-  private void addDeferredError(int line, Instruction row, String message) {
+  void addDeferredError(int line, List<UUID> keys, String message) {
     if (deferredErrors.size() == MAX_DEFERRED_ERROR_COUNT) {
       throw createFailure(line, message);
     }
-    deferredErrors.add(new DeferredError(line, row.listKeys(), message));
+    deferredErrors.add(new DeferredError(line, keys, message));
   }
 
   List<DeferredError> listDeferredErrors() {

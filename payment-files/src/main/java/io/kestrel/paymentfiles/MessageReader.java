@@ -24,6 +24,8 @@ import org.xml.sax.SAXException;
 final class MessageReader implements MessageParser.Listener {
   private static final int MAX_DEFINITION_COUNT = 16;
 
+  private record TermError(int line, String message) {}
+
   private final RecordLimitInputStream input;
   private final InstructionSpool spool;
   private final SettlementTerms terms;
@@ -39,6 +41,9 @@ final class MessageReader implements MessageParser.Listener {
 
   /** Null until it is read, or if it violates the schema. */
   private @Nullable MessageElement groupHeader;
+
+  /** The first error of a header that a machine in another time zone may not have. */
+  private @Nullable TermError headerTimeError;
 
   MessageReader(RecordLimitInputStream input, InstructionSpool spool, Clock clock) {
     this.input = input;
@@ -109,7 +114,11 @@ final class MessageReader implements MessageParser.Listener {
   @Override
   public void acceptHeaderField(MessageElement field) {
     if (!field.getName().equals("MsgDefIdr")) {
-      spool.runCheck(field.getLine(), () -> terms.validateHeaderField(field));
+      if (spool.getInstructionCount() == 0) {
+        checkHeader(field, checker -> checker.validateHeaderField(field));
+      } else {
+        spool.runCheck(field.getLine(), () -> terms.validateHeaderField(field));
+      }
     } else if (definitions.size() < MAX_DEFINITION_COUNT) {
       definitions.add(field);
     } else {
@@ -134,36 +143,62 @@ final class MessageReader implements MessageParser.Listener {
     groupHeader = record;
     spool.runCheck(record.getLine(), () -> record.requireText("MsgId"));
     if (movesMoney()) {
-      checkTerms(record.getLine(), checker -> checker.validateGroupHeader(record));
+      checkHeader(record, checker -> checker.validateGroupHeader(record));
     }
   }
 
-  /** Omits a credit transfer's error that depends on the time zone, which its rows defer. */
+  private void checkHeader(MessageElement element, Consumer<SettlementTerms> check) {
+    if (checkTerms(element.getLine(), check) && headerTimeError == null) {
+      headerTimeError = findTermError(element.getLine(), () -> check.accept(terms));
+    }
+  }
+
+  /** Omits an error that depends on the time zone, which the transactions defer. */
   private boolean checkTerms(int line, Consumer<SettlementTerms> check) {
-    return (getKind().isCreditTransfer() && passesInEasternZone(check))
+    return findTermError(line, () -> check.accept(easternTerms)) == null
         || spool.runCheck(line, () -> check.accept(terms));
   }
 
-  private boolean passesInEasternZone(Consumer<SettlementTerms> check) {
+  private static @Nullable TermError findTermError(int line, Runnable check) {
     try {
-      check.accept(easternTerms);
-      return true;
-    } catch (IllegalArgumentException _) {
-      return false;
+      check.run();
+      return null;
+    } catch (IllegalArgumentException exception) {
+      return new TermError(line, String.valueOf(exception.getMessage()));
     }
   }
 
-  private void deferTermErrors(Instruction row, MessageElement header, MessageElement transaction) {
-    if (spool.runCheckUnlessRecorded(
-        header.getLine(), row, () -> terms.validateGroupHeader(header))) {
-      spool.runCheckUnlessRecorded(
-          row.line(),
-          row,
-          () -> {
-            terms.validateTransaction(header, transaction);
-            SettlementTerms.validateExpiry(transaction);
-          });
+  /** Returns the error that applies unless {@code transaction} is recorded already, or null. */
+  private @Nullable TermError findDeferredError(MessageElement header, MessageElement transaction) {
+    if (headerTimeError != null || !movesMoney()) {
+      return headerTimeError;
     }
+    return findTermError(
+        transaction.getLine(),
+        () -> {
+          terms.validateTransaction(header, transaction);
+          SettlementTerms.validateExpiry(transaction);
+        });
+  }
+
+  private Instruction parseCreditTransfer(MessageElement header, MessageElement transaction) {
+    Instruction row = CreditTransferParser.parseTransaction(header, transaction);
+    TermError error = findDeferredError(header, transaction);
+    if (error != null) {
+      spool.addDeferredError(error.line(), row.listKeys(), error.message());
+    }
+    return row;
+  }
+
+  /** The ID of a follow-up depends on its original, so its run decides the deferred error. */
+  private FollowUp parseFollowUp(MessageElement header, MessageElement transaction) {
+    TermError error = findDeferredError(header, transaction);
+    if (error != null && spool.listDeferredErrors().isEmpty()) {
+      // A dry run reports the first one.
+      spool.addDeferredError(error.line(), List.of(), error.message());
+    }
+    return followUpParser.parseTransaction(
+        getKind(), header, transaction, error == null ? "" : error.message());
   }
 
   @Override
@@ -177,16 +212,9 @@ final class MessageReader implements MessageParser.Listener {
     }
     try {
       if (getKind().isCreditTransfer()) {
-        spool.addInstruction(
-            line,
-            () -> {
-              Instruction row = CreditTransferParser.parseTransaction(header, transaction);
-              deferTermErrors(row, header, transaction);
-              return row;
-            });
+        spool.addInstruction(line, () -> parseCreditTransfer(header, transaction));
       } else if (spool.runCheck(line, () -> SettlementTerms.validateExpiry(transaction))) {
-        spool.addFollowUp(
-            line, () -> followUpParser.parseTransaction(getKind(), header, transaction));
+        spool.addFollowUp(line, () -> parseFollowUp(header, transaction));
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

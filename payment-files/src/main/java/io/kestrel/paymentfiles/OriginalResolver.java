@@ -1,5 +1,6 @@
 package io.kestrel.paymentfiles;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -57,7 +58,11 @@ record OriginalResolver(
     }
     // Release 0.4.0 recorded no binding, but only the execution.
     TransferReceipt payment = incoming.findPayment(followUp.ids(), followUp.route());
-    List<UUID> keys = payment == null ? List.of(key) : List.of(key, idDeriver.apply(payment));
+    List<UUID> keys =
+        Stream.concat(
+                Stream.of(key, FollowUpBindings.deriveForeignReferenceKey(followUp)),
+                Stream.ofNullable(payment).map(idDeriver))
+            .toList();
     return incoming.ledger().findEntries(keys).values().stream()
         .anyMatch(entry -> entry.getPosition() < followUp.position());
   }
@@ -227,6 +232,7 @@ record OriginalResolver(
           "the OrgnlTxId names the payment at position=%d, which was not recorded with OrgnlUETR=%s; if a match of the payer's message gives that position, add it as the clearing system reference"
               .formatted(payment.getPosition(), uetr));
     }
+    rejectAmbiguousTxId(payment);
     String mismatch = followUp.findAmountMismatch(payment);
     // After a partial commit, the original's amount is the reserved or the settled one.
     if (mismatch != null
@@ -234,6 +240,38 @@ record OriginalResolver(
       throw new RefusalException("AM09", mismatch);
     }
     return payment;
+  }
+
+  /**
+   * A text that the payer passed as an ID may also be the unrecorded {@code TxId} of another
+   * payment. It names neither by itself, and one transaction is executed for at most one of them.
+   */
+  private void rejectAmbiguousTxId(TransferReceipt payment) {
+    UUID transactionKey = followUp.ids().findTransactionKey();
+    if (transactionKey == null) {
+      return;
+    }
+    if (isNamedByTxIdAlone()) {
+      if (incoming.hasTxIdAsId(followUp.ids(), payment) && !isExecuted(payment)) {
+        throw new RefusalException(
+            State.UNRESOLVED,
+            "RC01",
+            "the OrgnlTxId was the ID of the payment at position=%d, and may be the TxId of another; add the UETR or the position of the original"
+                .formatted(payment.getPosition()));
+      }
+    } else if (!FollowUpBindings.hasOwnKey(payment, transactionKey)) {
+      TransferReceipt other = incoming.findByKey(payment.getBankId(), transactionKey).orElse(payment);
+      if (other.getPosition() != payment.getPosition()
+          && incoming.hasTxIdAsId(followUp.ids(), other)
+          && isExecuted(other)
+          && !isExecuted(payment)) {
+        throw new RefusalException(
+            State.CONFLICT,
+            "AM05",
+            "an equal transaction with this OrgnlTxId was executed for the payment at position=%d; for the one at position=%d, omit the OrgnlTxId"
+                .formatted(other.getPosition(), payment.getPosition()));
+      }
+    }
   }
 
   private boolean isNamedByTxIdAlone() {
