@@ -1,8 +1,5 @@
 package io.kestrel.gateway;
 
-import org.apache.commons.lang3.StringUtils;
-import java.time.format.DateTimeFormatter;
-import java.time.LocalDateTime;
 import static io.kestrel.gateway.IsoMessages.createMessage;
 import static io.kestrel.gateway.IsoMessages.listValues;
 import static io.kestrel.gateway.IsoMessages.validateDocument;
@@ -29,7 +26,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +41,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -856,7 +856,8 @@ class Iso20022Test {
             postInTimeZone(
                 1, "GMT-12:00", payment, addEasternProcessingTime("pacs008", UUID.randomUUID())))
         .containsExactly(200, 400);
-    assertThat(postInTimeZone(2, "GMT-12:00", answer, addEasternProcessingTime("pacs002", openUetr)))
+    assertThat(
+            postInTimeZone(2, "GMT-12:00", answer, addEasternProcessingTime("pacs002", openUetr)))
         .containsExactly(200, 400);
   }
 
@@ -864,7 +865,9 @@ class Iso20022Test {
     String message = createMessage(exampleName, id);
     LocalDateTime time = LocalDateTime.now(ZoneOffset.ofHours(13));
     return "<Envelope><AppHdr xmlns='urn:iso:std:iso:20022:tech:xsd:head.001.001.02'><BizPrcgDt>%s</BizPrcgDt></AppHdr>%s</Envelope>"
-        .formatted(DateTimeFormatter.ISO_DATE_TIME.format(time), message.substring(message.indexOf("<Document")));
+        .formatted(
+            DateTimeFormatter.ISO_DATE_TIME.format(time),
+            message.substring(message.indexOf("<Document")));
   }
 
   @Test
@@ -1331,7 +1334,12 @@ class Iso20022Test {
     UUID key = PaymentKeys.deriveFromTransactionId(listValues(message, "TxId").getFirst());
     ClientProfile profile = ClientProfile.read(network.getProfileFile(2));
     try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT)) {
-      return connection.openBank(2, 0, profile.readSigner()).findCredit(1, key).join().value().stream()
+      return connection
+          .openBank(2, 0, profile.readSigner())
+          .findCredit(1, key)
+          .join()
+          .value()
+          .stream()
           .map(credit -> Long.toString(credit.getPosition()))
           .toList();
     }

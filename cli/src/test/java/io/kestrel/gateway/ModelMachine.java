@@ -1,6 +1,5 @@
 package io.kestrel.gateway;
 
-import java.util.regex.Matcher;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -119,7 +119,9 @@ final class ModelMachine implements AutoCloseable {
             ? PaymentKeys.parseId(form.id())
             : PaymentKeys.createForTransaction(
                 form.id() == null ? null : form.payment().uuid, form.transactionId());
-    return isCancellation ? convertOutcome(bank.cancelTransfer(keys).join()) : submitKeys(keys, form);
+    return isCancellation
+        ? convertOutcome(bank.cancelTransfer(keys).join())
+        : submitKeys(keys, form);
   }
 
   Answer submitKeys(PaymentKeys keys, Form form) {
@@ -255,20 +257,20 @@ final class ModelMachine implements AutoCloseable {
             .map(
                 form ->
                     "%s,100,%d,%s,EUR,%s\n"
-                        .formatted(form.id(), form.payeeAccount(), form.formatAmount(), form.note()))
+                        .formatted(
+                            form.id(), form.payeeAccount(), form.formatAmount(), form.note()))
             .collect(Collectors.joining("", "id,from,to,amount,currency,note\n", "")));
   }
 
   private static String formatMessage(List<Form> forms) {
-    return
-        """
-        <Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>
-        <GrpHdr><MsgId>M1</MsgId><CreDtTm>2025-01-07T09:30:00Z</CreDtTm><NbOfTxs>%d</NbOfTxs>
-        <SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>%s</FIToFICstmrCdtTrf></Document>
-        """
-            .formatted(
-                forms.size(),
-                forms.stream().map(ModelMachine::formatTransaction).collect(Collectors.joining()));
+    return """
+    <Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>
+    <GrpHdr><MsgId>M1</MsgId><CreDtTm>2025-01-07T09:30:00Z</CreDtTm><NbOfTxs>%d</NbOfTxs>
+    <SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>%s</FIToFICstmrCdtTrf></Document>
+    """
+        .formatted(
+            forms.size(),
+            forms.stream().map(ModelMachine::formatTransaction).collect(Collectors.joining()));
   }
 
   private static String formatTransaction(Form form) {

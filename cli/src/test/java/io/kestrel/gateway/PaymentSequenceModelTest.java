@@ -1,17 +1,11 @@
 package io.kestrel.gateway;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.api.Test;
-import java.math.BigDecimal;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.UUID;
-import io.kestrel.client.PaymentKeys;
 import static io.kestrel.gateway.IsoMessages.listValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.BankNetwork;
 import io.kestrel.cli.CommandResult;
+import io.kestrel.client.PaymentKeys;
 import io.kestrel.gateway.ModelMachine.Interface;
 import io.kestrel.gateway.ModelPayment.Answer;
 import io.kestrel.gateway.ModelPayment.Form;
@@ -20,25 +14,31 @@ import io.kestrel.protocol.directory.AgentId;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.support.Json;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -96,7 +96,9 @@ class PaymentSequenceModelTest {
 
   private static final List<UuidSpelling> UUID_FORMS =
       List.of(
-          UuidSpelling.JSON_ID, UuidSpelling.COMMAND_ID_WITHOUT_HYPHENS, UuidSpelling.SDK_ID_WITH_SPELLINGS);
+          UuidSpelling.JSON_ID,
+          UuidSpelling.COMMAND_ID_WITHOUT_HYPHENS,
+          UuidSpelling.SDK_ID_WITH_SPELLINGS);
 
   private record Listing(int bankId, long endNanos) {}
 
@@ -177,14 +179,17 @@ class PaymentSequenceModelTest {
       ModelPayment txIdPayment = new ModelPayment(1, random);
       ModelPayment uuidPayment = new ModelPayment(2, random);
       UUID uuid = new ModelPayment(0, random).uuid;
-      repeatWhileOpen(() -> UuidSpelling.RELEASED_TX_ID.submitUuid(machine, txIdPayment, uuid, 200));
+      repeatWhileOpen(
+          () -> UuidSpelling.RELEASED_TX_ID.submitUuid(machine, txIdPayment, uuid, 200));
       repeatWhileOpen(() -> UuidSpelling.SDK_ID.submitUuid(machine, uuidPayment, uuid, 200));
 
       for (UuidSpelling resend : List.of(UuidSpelling.FILE_TX_ID, UuidSpelling.SDK_TX_ID)) {
-        assertThat(repeatWhileOpen(() -> resend.submitUuid(machine, txIdPayment, uuid, 200))).isEqualTo(Answer.PAID);
+        assertThat(repeatWhileOpen(() -> resend.submitUuid(machine, txIdPayment, uuid, 200)))
+            .isEqualTo(Answer.PAID);
       }
       for (UuidSpelling resend : List.of(UuidSpelling.CSV_ID, UuidSpelling.JSON_ID)) {
-        assertThat(repeatWhileOpen(() -> resend.submitUuid(machine, uuidPayment, uuid, 200))).isEqualTo(Answer.PAID);
+        assertThat(repeatWhileOpen(() -> resend.submitUuid(machine, uuidPayment, uuid, 200)))
+            .isEqualTo(Answer.PAID);
       }
       assertThat(readFeed(bankNetwork))
           .filteredOn(entry -> entry.path("result").asString("").equals("ok"))
@@ -199,7 +204,12 @@ class PaymentSequenceModelTest {
     try (BankNetwork bankNetwork =
             new BankNetwork(directory, Collections.nCopies(2, BankNetwork.FIRST_REGION));
         ModelMachine machine = new ModelMachine(bankNetwork.getProfileFile(1), "payer")) {
-      runPair(machine, new ModelPayment(1, random), UUID.randomUUID(), UuidSpelling.RELEASED_TX_ID, UuidSpelling.SDK_ID);
+      runPair(
+          machine,
+          new ModelPayment(1, random),
+          UUID.randomUUID(),
+          UuidSpelling.RELEASED_TX_ID,
+          UuidSpelling.SDK_ID);
 
       assertThat(readFeed(bankNetwork))
           .filteredOn(entry -> entry.path("result").asString("").equals("ok"))
@@ -208,7 +218,11 @@ class PaymentSequenceModelTest {
   }
 
   private static void runPair(
-      ModelMachine machine, ModelPayment payment, UUID uuid, UuidSpelling first, UuidSpelling second)
+      ModelMachine machine,
+      ModelPayment payment,
+      UUID uuid,
+      UuidSpelling first,
+      UuidSpelling second)
       throws Exception {
     String pair = first + ", then " + second;
     Callable<Answer> submitFirst = () -> first.submitUuid(machine, payment, uuid, 200);

@@ -68,7 +68,8 @@ enum UuidSpelling {
       case MESSAGE_TX_ID_WITH_OTHER_UETR ->
           caller.sendMessage(otherUetr, digits, /* isFile= */ false);
       case MESSAGE_UETR -> caller.sendMessage(uuid.toString(), null, /* isFile= */ false);
-      case CSV_ID -> machine.submitCsv(List.of(caller.createForm(uuid.toString(), null))).getFirst();
+      case CSV_ID ->
+          machine.submitCsv(List.of(caller.createForm(uuid.toString(), null))).getFirst();
       case JSON_ID -> caller.sendForm(Interface.GATEWAY, uuid.toString(), null);
       case JSON_UPPER_CASE_TX_ID -> caller.sendForm(Interface.GATEWAY, null, upperCaseDigits);
       case JSON_TX_ID_WITH_OTHER_UETR -> caller.sendForm(Interface.GATEWAY, otherUetr, digits);

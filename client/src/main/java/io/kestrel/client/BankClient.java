@@ -519,7 +519,8 @@ public final class BankClient extends AccountReader {
 
   private SettlementQuery createIncomingQuery(int payerBankId, UUID key) {
     ClientSettings.requireInRange("payerBankId", payerBankId, 0, Integer.MAX_VALUE);
-    return new SettlementQuery.IncomingPayment(payerBankId, requireNonNull(key, "key"), getBankId());
+    return new SettlementQuery.IncomingPayment(
+        payerBankId, requireNonNull(key, "key"), getBankId());
   }
 
   /**

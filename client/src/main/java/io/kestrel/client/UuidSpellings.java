@@ -62,7 +62,8 @@ public record UuidSpellings(UUID key, List<UUID> otherKeys) {
 
   /**
    * Passes {@code omittedUuids} to {@code recordLinks} if {@code outcome} is final, and then
-   * completes with {@code outcome}. A failed link does not change it, and a resend repeats the link.
+   * completes with {@code outcome}. A failed link does not change it, and a resend repeats the
+   * link.
    */
   public static CompletableFuture<Outcome> linkAfterOutcome(
       Outcome outcome,
@@ -142,7 +143,8 @@ public record UuidSpellings(UUID key, List<UUID> otherKeys) {
     // Earlier releases may have paid one spelling, and failed or cancelled another.
     return otherKeys.stream()
         .filter(other -> isLinkTarget(entries.get(other), entries))
-        .min(Comparator.comparingInt(other -> rankEntry(Objects.requireNonNull(entries.get(other)))))
+        .min(
+            Comparator.comparingInt(other -> rankEntry(Objects.requireNonNull(entries.get(other)))))
         .map(other -> Transfer.createCancellation(key, other).withDerivedId(true));
   }
 

@@ -237,7 +237,8 @@ class OpenSubmissionTest extends ScriptedTestBase {
       getHome().getVoters().forEach(ScriptedReplica::crash);
     }
     scheduler.advance(Duration.ofSeconds(10));
-    Function<BankClient, CompletableFuture<Outcome>> readForever = client -> new CompletableFuture<>();
+    Function<BankClient, CompletableFuture<Outcome>> readForever =
+        client -> new CompletableFuture<>();
 
     for (CompletableFuture<Outcome> outcome :
         List.of(

@@ -1,16 +1,11 @@
 package io.kestrel.command;
 
-import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentKeys;
-import io.kestrel.client.TransferReceipt;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

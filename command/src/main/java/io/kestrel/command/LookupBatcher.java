@@ -1,10 +1,8 @@
 package io.kestrel.command;
 
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Gatherers;
-import java.util.HashMap;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.TransferReceipt;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,8 +10,10 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,15 +1,15 @@
 package io.kestrel.command;
 
-import java.util.stream.Stream;
-import io.kestrel.client.UuidSpellings;
 import io.kestrel.client.BankIdentity;
 import io.kestrel.client.PaymentKeys;
+import io.kestrel.client.UuidSpellings;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.support.InputException;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +32,8 @@ public record PaymentIdentifier(
   /** Returns a new random UUID, which has no other spelling in the ledger. */
   public static PaymentIdentifier createRandom() {
     UUID id = UUID.randomUUID();
-    return new PaymentIdentifier(new PaymentKeys(id, null), List.of(id), true, null, List.of(), false);
+    return new PaymentIdentifier(
+        new PaymentKeys(id, null), List.of(id), true, null, List.of(), false);
   }
 
   public boolean hasTransactionId() {
@@ -78,7 +79,12 @@ public record PaymentIdentifier(
     // A name's keys are no pair of a UETR and a TxId, which the resend index is for.
     List<UUID> uuids = listUuids(id);
     return new PaymentIdentifier(
-        PaymentKeys.parseId(id), PaymentKeys.listKeys(id), !uuids.isEmpty(), null, uuids, uuids.isEmpty());
+        PaymentKeys.parseId(id),
+        PaymentKeys.listKeys(id),
+        !uuids.isEmpty(),
+        null,
+        uuids,
+        uuids.isEmpty());
   }
 
   private static List<UUID> listUuids(String text) {
@@ -100,7 +106,9 @@ public record PaymentIdentifier(
 
   /** Returns this identifier for a call that must cover each reading of its text. */
   PaymentIdentifier withEveryReading() {
-    return isAmbiguousUuid() ? new PaymentIdentifier(keys, possibleKeys, false, null, uuids, true) : this;
+    return isAmbiguousUuid()
+        ? new PaymentIdentifier(keys, possibleKeys, false, null, uuids, true)
+        : this;
   }
 
   /** Parses any one identifier of a payment, for a look-up, or throws IllegalArgumentException. */
@@ -111,7 +119,12 @@ public record PaymentIdentifier(
       throw FieldParser.createError("id", text, "a UUID, the id of a CSV row, or a TxId, in UTF-8");
     }
     return new PaymentIdentifier(
-        new PaymentKeys(keys.getFirst(), null), keys, isOnlyUuid(text.strip()), null, listUuids(text.strip()), false);
+        new PaymentKeys(keys.getFirst(), null),
+        keys,
+        isOnlyUuid(text.strip()),
+        null,
+        listUuids(text.strip()),
+        false);
   }
 
   private static boolean isOnlyUuid(String text) {

@@ -1,15 +1,14 @@
 package io.kestrel.command;
 
-import java.util.Optional;
-import io.kestrel.client.KestrelException;
-import io.kestrel.client.UuidSpellings;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.BankCall;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.BankIdentity;
+import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.UuidSpellings;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.KeyPolicy;
@@ -18,6 +17,7 @@ import io.kestrel.support.InputException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -157,8 +157,7 @@ public final class PaymentKeySelector {
   private static CompletableFuture<Optional<Outcome>> refuseAfterFailedLookup(
       BankCall call, Throwable failure) {
     return failure.getCause() instanceof KestrelException cause
-        ? call.refuseUnsent(cause)
-            .thenApply(Optional::of)
+        ? call.refuseUnsent(cause).thenApply(Optional::of)
         : CompletableFuture.failedFuture(failure);
   }
 

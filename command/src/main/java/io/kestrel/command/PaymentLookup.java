@@ -1,6 +1,5 @@
 package io.kestrel.command;
 
-import java.util.stream.Stream;
 import io.kestrel.client.AccountReader;
 import io.kestrel.client.AuditorClient;
 import io.kestrel.client.BankClient;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

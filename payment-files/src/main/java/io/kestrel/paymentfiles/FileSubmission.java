@@ -1,15 +1,14 @@
 package io.kestrel.paymentfiles;
 
-import io.kestrel.protocol.transfer.TransferKind;
-import io.kestrel.client.PaymentKeys;
-import io.kestrel.client.UuidSpellings;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
+import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.PaymentResolver;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.UuidSpellings;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.HexadecimalTxIds;
 import io.kestrel.command.Retries;
@@ -21,6 +20,7 @@ import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.LegacyClaims;
 import io.kestrel.protocol.transfer.TransactionHashes;
 import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.protocol.transfer.TransferKind;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -42,7 +42,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -239,7 +238,9 @@ final class FileSubmission {
     Outcome outcome =
         HexadecimalTxIds.recordCancellations(
             rows.stream()
-                .map(row -> HexadecimalTxIds.createMarker(row.transfer().id(), getTransactionId(row)))
+                .map(
+                    row ->
+                        HexadecimalTxIds.createMarker(row.transfer().id(), getTransactionId(row)))
                 .flatMap(Stream::ofNullable),
             bank::submit);
     if (outcome != null) {
@@ -338,8 +339,7 @@ final class FileSubmission {
    * for a reservation.
    */
   private List<InstructionResult> recognizeResends(List<InstructionResult> results) {
-    List<InstructionResult> rows =
-        results.stream().filter(this::mayBeResend).toList();
+    List<InstructionResult> rows = results.stream().filter(this::mayBeResend).toList();
     if (rows.isEmpty()) {
       return results;
     }
@@ -347,9 +347,7 @@ final class FileSubmission {
         readLedger(() -> resolveResends(rows))
             .orElseGet(() -> rows.stream().map(this::withdrawResult).toList())
             .iterator();
-    return results.stream()
-        .map(result -> mayBeResend(result) ? resolved.next() : result)
-        .toList();
+    return results.stream().map(result -> mayBeResend(result) ? resolved.next() : result).toList();
   }
 
   private boolean mayBeResend(InstructionResult result) {
@@ -443,7 +441,8 @@ final class FileSubmission {
 
   /** Replaces each reservation by its end, if it has one. */
   private List<InstructionResult> followReservations(List<InstructionResult> results) {
-    if (results.stream().noneMatch(result -> result.status() == InstructionResult.Status.RESERVED)) {
+    if (results.stream()
+        .noneMatch(result -> result.status() == InstructionResult.Status.RESERVED)) {
       return results;
     }
     return results.stream()

@@ -44,7 +44,8 @@ final class FollowUpParser {
     groupReasonCode = group.getText("RtrRsnInf", "Rsn", "Cd");
   }
 
-  FollowUp parseTransaction(MessageKind kind, MessageElement header, MessageElement transaction, String timeError) {
+  FollowUp parseTransaction(
+      MessageKind kind, MessageElement header, MessageElement transaction, String timeError) {
     validateOriginalName(transaction.getText("OrgnlGrpInf", "OrgnlMsgNmId"));
     Identifiers.Transaction ids =
         new Identifiers.Transaction(

@@ -155,7 +155,9 @@ final class FollowUpProcessor {
   TransactionStatus matchCredit(Instruction row) {
     TransactionStatus status = matchPayment(row);
     TransferReceipt entry = status.receipt();
-    if (entry == null || status.state() == State.SETTLED || status.state() == State.PARTLY_SETTLED) {
+    if (entry == null
+        || status.state() == State.SETTLED
+        || status.state() == State.PARTLY_SETTLED) {
       return status;
     }
     return new TransactionStatus(
@@ -163,7 +165,9 @@ final class FollowUpProcessor {
             status.reasonCode(),
             null,
             status.notes())
-        .withNote("no credit: the entry at position=%d has moved no money".formatted(entry.getPosition()));
+        .withNote(
+            "no credit: the entry at position=%d has moved no money"
+                .formatted(entry.getPosition()));
   }
 
   private TransactionStatus matchPayment(Instruction row) {

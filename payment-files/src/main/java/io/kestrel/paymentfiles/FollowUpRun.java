@@ -7,7 +7,6 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.Verified;
 import io.kestrel.command.CommandFailure;
-import io.kestrel.command.HexadecimalTxIds;
 import io.kestrel.command.Retries;
 import io.kestrel.paymentfiles.FollowUpProcessor.Step;
 import io.kestrel.paymentfiles.iso20022.MessageKind;

@@ -1,12 +1,12 @@
 package io.kestrel.paymentfiles;
 
-import io.kestrel.protocol.transfer.KeyPolicy;
-import io.kestrel.client.UuidSpellings;
 import io.kestrel.client.PaymentKeys;
+import io.kestrel.client.UuidSpellings;
 import io.kestrel.paymentfiles.iso20022.PaymentIds;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +25,10 @@ public sealed interface Identifiers extends Encodable {
   record CsvRow(String id) implements Identifiers {
     @Override
     public List<UuidSpellings> listSpellings(@Nullable KeyPolicy policy) {
-      return Optional.ofNullable(PaymentKeys.findUuid(id)).map(UuidSpellings::createForUuid).stream().toList();
+      return Optional.ofNullable(PaymentKeys.findUuid(id))
+          .map(UuidSpellings::createForUuid)
+          .stream()
+          .toList();
     }
 
     @Override

@@ -1,10 +1,10 @@
 package io.kestrel.paymentfiles;
 
-import io.kestrel.command.CommandFailure;
-import io.kestrel.client.UuidSpellings;
 import io.kestrel.client.Directory;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.UuidSpellings;
+import io.kestrel.command.CommandFailure;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
@@ -83,7 +83,9 @@ public interface LedgerClient {
     return findEntries(keys);
   }
 
-  /** Blocks for {@link UuidSpellings#recordLinks}. A missing receipt is a {@link CommandFailure}. */
+  /**
+   * Blocks for {@link UuidSpellings#recordLinks}. A missing receipt is a {@link CommandFailure}.
+   */
   default void recordLinks(List<UuidSpellings> spellings) {
     Optional<Outcome> failure =
         UuidSpellings.recordLinks(

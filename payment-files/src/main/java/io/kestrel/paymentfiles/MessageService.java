@@ -1,6 +1,5 @@
 package io.kestrel.paymentfiles;
 
-import io.kestrel.command.LookupBatcher;
 import io.kestrel.client.BankCall;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.BankIdentity;
@@ -9,6 +8,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.internal.session.Failures;
+import io.kestrel.command.LookupBatcher;
 import io.kestrel.paymentfiles.iso20022.StatusReportWriter;
 import io.kestrel.paymentfiles.iso20022.TransactionStatus.State;
 import io.kestrel.protocol.api.ErrorCode;

@@ -1,6 +1,5 @@
 package io.kestrel.paymentfiles;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -14,6 +13,7 @@ import io.kestrel.protocol.transfer.TransactionHashes;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -260,7 +260,8 @@ record OriginalResolver(
                 .formatted(payment.getPosition()));
       }
     } else if (!FollowUpBindings.hasOwnKey(payment, transactionKey)) {
-      TransferReceipt other = incoming.findByKey(payment.getBankId(), transactionKey).orElse(payment);
+      TransferReceipt other =
+          incoming.findByKey(payment.getBankId(), transactionKey).orElse(payment);
       if (other.getPosition() != payment.getPosition()
           && incoming.hasTxIdAsId(followUp.ids(), other)
           && isExecuted(other)

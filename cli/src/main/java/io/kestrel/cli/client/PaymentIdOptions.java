@@ -3,7 +3,6 @@ package io.kestrel.cli.client;
 import io.kestrel.command.PaymentIdentifier;
 import io.kestrel.support.InputException;
 import java.nio.charset.StandardCharsets;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -67,8 +66,6 @@ final class PaymentIdOptions {
 
   /** Returns a random identifier if no option is set. */
   PaymentIdentifier parseOrCreateIdentifier() {
-    return isEmpty()
-        ? PaymentIdentifier.createRandom()
-        : parseIdentifier();
+    return isEmpty() ? PaymentIdentifier.createRandom() : parseIdentifier();
   }
 }

@@ -1,9 +1,9 @@
 package io.kestrel.paymentfiles.migration;
 
-import io.kestrel.client.UuidSpellings;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.UuidSpellings;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.HexadecimalTxIds;
 import io.kestrel.paymentfiles.FailedAnswers;
@@ -12,7 +12,6 @@ import io.kestrel.protocol.transfer.LegacyClaims;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +62,9 @@ public record HistoryLinker(
         .flatMap(
             transfer ->
                 UuidSpellings.createForUuid(transfer.id()).otherKeys().stream()
-                    .map(key -> Transfer.createCancellation(transfer.id(), key).withDerivedId(true)));
+                    .map(
+                        key ->
+                            Transfer.createCancellation(transfer.id(), key).withDerivedId(true)));
   }
 
   /** A claim that added a UETR to a payment's TxId has no link, so another ID takes one for it. */

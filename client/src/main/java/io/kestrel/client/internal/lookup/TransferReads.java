@@ -1,10 +1,10 @@
 package io.kestrel.client.internal.lookup;
 
-import io.kestrel.client.internal.session.ClusterSession;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
 import io.kestrel.client.internal.read.LedgerReads;
 import io.kestrel.client.internal.session.CallContext;
+import io.kestrel.client.internal.session.ClusterSession;
 import io.kestrel.client.internal.session.Router;
 import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.receipt.AbsenceStatement;

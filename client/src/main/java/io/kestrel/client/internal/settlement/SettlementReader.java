@@ -75,7 +75,8 @@ public record SettlementReader(ConnectionCore core, CallContext callContext, Che
                     ? CompletableFuture.completedFuture(payment)
                     : readReservation(payment.get().getPosition())
                         .thenApply(
-                            status -> status.end().filter(end -> end.getResult() == ResultCode.OK)));
+                            status ->
+                                status.end().filter(end -> end.getResult() == ResultCode.OK)));
   }
 
   private static GroupStatus describeGroup(TransferReceipt receipt) {

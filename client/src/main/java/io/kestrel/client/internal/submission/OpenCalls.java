@@ -1,7 +1,5 @@
 package io.kestrel.client.internal.submission;
 
-import java.util.stream.Collectors;
-import java.util.Map;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.internal.callback.Callbacks;
 import io.kestrel.client.internal.lookup.LookupResults;
@@ -18,9 +16,11 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,12 +112,15 @@ public final class OpenCalls {
       openCalls = List.copyOf(calls);
     }
     Map<CallKeys, List<OpenCall>> callsByKeys =
-        openCalls.stream().filter(OpenCall::holdsAllKeys).collect(Collectors.groupingBy(CallKeys::new));
+        openCalls.stream()
+            .filter(OpenCall::holdsAllKeys)
+            .collect(Collectors.groupingBy(CallKeys::new));
     sentIds.runLookupBatch(
         () ->
             Callbacks.runForEach(
                 openCalls,
-                call -> checkCall(call, callsByKeys.getOrDefault(new CallKeys(call), List.of(call)))));
+                call ->
+                    checkCall(call, callsByKeys.getOrDefault(new CallKeys(call), List.of(call)))));
   }
 
   /** Refuses the calls that have submitted nothing. */
