@@ -27,6 +27,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 
 - [Cuts instead of rounds](cuts-instead-of-rounds.md)
 - [The execution stage](execution-stage.md)
+- [The API stage](api-stage.md)
 - [Acceptors: rules, argument and models](acceptors.md)
 - [How batches cross between regions](wide-area-payloads.md)
 - [Hand-over and repair in the exchange](exchange-repair.md)
