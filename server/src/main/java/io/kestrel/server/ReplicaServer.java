@@ -83,7 +83,7 @@ public final class ReplicaServer implements AutoCloseable {
             genesis, settings.clusterId(), Ed25519.INSTANCE.derivePublicKey(identityKey));
 
     EventLoops loops = new EventLoops();
-    threads = new StageThreads(loops, 1);
+    threads = new StageThreads(loops, configuration.tuning().stageThreadCount());
     ReplicaThread thread = threads.getThread(StageId.ORDERING);
     orderingThread = thread;
     WorkerPools workers = new WorkerPools(configuration.tuning().verificationThreadCount());

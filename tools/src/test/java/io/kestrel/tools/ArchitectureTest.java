@@ -1,7 +1,11 @@
 package io.kestrel.tools;
 
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
@@ -10,12 +14,17 @@ import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.kestrel.core.stage.StageId;
+import io.kestrel.core.stage.StagePort;
+import io.kestrel.ledger.Ledger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ArchitectureTest {
   private static final JavaClasses CLASSES =
@@ -30,35 +39,34 @@ class ArchitectureTest {
   private static final String SDK_IMPLEMENTATION_PATTERN =
       "io\\.kestrel\\.client\\.internal\\.((feed|lookup|operator|read|settlement|submission)\\.)?[^.]+";
 
-  /** Each package of core uses only those before it. */
-  private static final List<String> CORE_PACKAGE_ORDER =
-      List.of(
-          "runtime",
-          "store",
-          "deduplication",
-          "stage",
-          "chain",
-          "merge",
-          "deadline",
-          "verification",
-          "admission",
-          "command",
-          "pool",
-          "compact",
-          "acceptance",
-          "proposal",
-          "failover",
-          "exchange",
-          "membership",
-          "adapter",
-          "sync",
-          "archive",
-          "execution",
-          "divergence",
-          "health",
-          "apiadapter",
-          "api",
-          "replica");
+  private static final List<String> SHARED_PACKAGES =
+      List.of("runtime", "store", "deduplication", "stage");
+
+  /** A package uses only the shared ones, and the earlier ones of its own stage. */
+  private static final Map<StageId, List<String>> PACKAGES_BY_STAGE =
+      Map.of(
+          StageId.ORDERING,
+          List.of(
+              "chain",
+              "merge",
+              "deadline",
+              "verification",
+              "admission",
+              "command",
+              "pool",
+              "compact",
+              "acceptance",
+              "proposal",
+              "failover",
+              "exchange",
+              "membership",
+              "adapter",
+              "health",
+              "apiadapter"),
+          StageId.EXECUTION,
+          List.of("sync", "archive", "execution", "divergence"),
+          StageId.API,
+          List.of("api"));
 
   private static final Map<String, Set<String>> NONDETERMINISTIC_MEMBERS =
       Map.of(
@@ -112,17 +120,63 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
-  @Test
-  void corePackagesUseOnlyEarlierOnes() {
-    for (int index = 1; index < CORE_PACKAGE_ORDER.size(); index++) {
+  @ParameterizedTest
+  @EnumSource
+  void stageUsesOnlySharedPackagesAndItsOwnEarlierOnes(StageId stage) {
+    List<String> names = new ArrayList<>(SHARED_PACKAGES);
+    names.addAll(PACKAGES_BY_STAGE.get(stage));
+    for (int index = 0; index < names.size(); index++) {
       noClasses()
           .that()
-          .resideInAnyPackage(getCorePackages(CORE_PACKAGE_ORDER.subList(0, index)))
+          .resideInAnyPackage(getCorePackages(names.subList(index, index + 1)))
           .should()
-          .dependOnClassesThat()
-          .resideInAnyPackage(getCorePackages(CORE_PACKAGE_ORDER.subList(index, index + 1)))
+          .dependOnClassesThat(
+              resideInAnyPackage("io.kestrel.core..")
+                  .and(not(resideInAnyPackage(getCorePackages(names.subList(0, index + 1))))))
           .check(CLASSES);
     }
+  }
+
+  @Test
+  void everyPackageOfTheReplicaHasAStage() {
+    List<String> names = new ArrayList<>(SHARED_PACKAGES);
+    PACKAGES_BY_STAGE.values().forEach(names::addAll);
+    names.add("replica");
+
+    classes()
+        .that()
+        .resideInAPackage("io.kestrel.core..")
+        .should()
+        .resideInAnyPackage(getCorePackages(names))
+        .check(CLASSES);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ORDERING", "API"})
+  void onlyExecutionUsesTheLedger(StageId stage) {
+    noClasses()
+        .that()
+        .resideInAnyPackage(getCorePackages(PACKAGES_BY_STAGE.get(stage)))
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(Ledger.class)
+        .check(CLASSES);
+  }
+
+  @Test
+  void stagesShareNoMutableField() {
+    fields()
+        .that()
+        .areStatic()
+        .and()
+        .areDeclaredInClassesThat()
+        .resideInAnyPackage(DETERMINISTIC_PACKAGES)
+        .or()
+        .areDeclaredInClassesThat(
+            resideInAnyPackage("io.kestrel.core.stage").and(not(belongToAnyOf(StagePort.class))))
+        .should()
+        .beFinal()
+        .check(CLASSES);
   }
 
   @Test

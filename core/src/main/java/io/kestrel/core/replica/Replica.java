@@ -50,8 +50,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Connects the state machines of one replica. The server and the simulator each create one per
- * process, and use it on the replica thread only.
+ * Connects the stages of one replica. The server and the simulator each create one per process, and
+ * use it on the ordering stage, unless a method names another.
  */
 public final class Replica {
   private static final Refusal DIVERGED =
@@ -234,11 +234,12 @@ public final class Replica {
     return drain.holdsRoles();
   }
 
-  /** Returns the executed state, for reading on the replica thread. */
+  /** Returns the executed state, for reading on the execution stage. */
   public Ledger getLedger() {
     return state.ledger;
   }
 
+  /** For use on the execution stage. */
   public StateSync getStateSync() {
     return execution.sync;
   }
@@ -309,6 +310,7 @@ public final class Replica {
 
   private Map<String, Long> measureQueueDepths() {
     Map<String, Long> depths = new TreeMap<>(ordering.ownChain.requests.measureQueueDepths());
+    depths.putAll(links.measureQueueDepths());
     depths.put("vote_writes", state.log.countPendingVoteWrites());
     depths.put(
         "balance_index",

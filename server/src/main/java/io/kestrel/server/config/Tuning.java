@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.WideAreaPayloads;
+import io.kestrel.server.runtime.StageThreads;
 import io.kestrel.support.InputException;
 import io.kestrel.support.TomlValue;
 import java.util.List;
@@ -21,7 +22,8 @@ public record Tuning(
     boolean everyVoterChecks,
     boolean acceptanceVotes,
     WideAreaPayloads wideAreaPayloads,
-    int verificationThreadCount) {
+    int verificationThreadCount,
+    int stageThreadCount) {
   private static final int MAX_INTERVAL_MILLIS = 1_000;
 
   /** A change of leader and one of coordinator must together end within the 10 s of promise P6. */
@@ -47,13 +49,14 @@ public record Tuning(
           "every_voter_checks",
           "acceptance_votes",
           "wide_area_payloads",
-          "verification_threads");
+          "verification_threads",
+          "stage_threads");
 
   public static Tuning parse(TomlValue table) {
     table.requireKeysAmong(KEYS);
     ReplicaSettings defaults = ReplicaSettings.createDefault(0, List.of());
-    int defaultThreadCount =
-        Math.clamp(Runtime.getRuntime().availableProcessors() - 1, 1, MAX_DEFAULT_THREAD_COUNT);
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    int defaultThreadCount = Math.clamp(coreCount - 1, 1, MAX_DEFAULT_THREAD_COUNT);
     Tuning tuning =
         new Tuning(
             parseNanos(
@@ -88,7 +91,13 @@ public record Tuning(
                 .getChild("wide_area_payloads")
                 .readOrDefault(
                     defaults.wideAreaPayloads(), value -> value.getEnum(WideAreaPayloads.class)),
-            table.getChild("verification_threads").getInt(1, MAX_THREAD_COUNT, defaultThreadCount));
+            table.getChild("verification_threads").getInt(1, MAX_THREAD_COUNT, defaultThreadCount),
+            table
+                .getChild("stage_threads")
+                .getInt(
+                    1,
+                    StageThreads.MAX_THREAD_COUNT,
+                    Math.min(coreCount, StageThreads.MAX_THREAD_COUNT)));
     tuning.checkMargin("leader_timeout_ms", tuning.leaderTimeoutNanos, MIN_LEADER_MARGIN_MILLIS);
     tuning.checkMargin(
         "ordering_timeout_ms", tuning.orderingTimeoutNanos, MIN_ORDERING_MARGIN_MILLIS);

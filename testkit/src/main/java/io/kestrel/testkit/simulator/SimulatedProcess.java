@@ -2,6 +2,7 @@ package io.kestrel.testkit.simulator;
 
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.stage.StageId;
+import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayDeque;
@@ -16,6 +17,7 @@ import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a program, which can be paused, and killed for good. A replica uses all its stages. As
@@ -28,10 +30,11 @@ public final class SimulatedProcess implements Scheduler, Workers {
   /**
    * One event of any thread.
    *
+   * @param stage null for a worker or a disk
    * @param isContinuation whether it continues another stage's task, whose time on the core covers
    *     both
    */
-  record Task(Runnable action, boolean isContinuation) {}
+  record Task(@Nullable StageId stage, Runnable action, boolean isContinuation) {}
 
   private final EventQueue events;
   private final RandomGenerator random;
@@ -39,6 +42,8 @@ public final class SimulatedProcess implements Scheduler, Workers {
   private final List<Task> deferred = new ArrayList<>();
   private final Deque<Task> runQueue = new ArrayDeque<>();
   private final Map<StageId, SimulatedStage> stages = new EnumMap<>(StageId.class);
+  private @Nullable StageId runningStage;
+  private boolean checksConfinement;
   private long meanTaskNanos;
   private boolean busy;
   private long maxHeapBytes = Workers.super.getMaxHeapBytes();
@@ -58,7 +63,21 @@ public final class SimulatedProcess implements Scheduler, Workers {
   }
 
   public SimulatedStage getStage(StageId stage) {
-    return stages.computeIfAbsent(stage, _ -> new SimulatedStage(this, events, random));
+    return stages.computeIfAbsent(stage, _ -> new SimulatedStage(stage, this, events, random));
+  }
+
+  /** Called once the replica has started, which it does on one thread. */
+  void enableConfinementCheck() {
+    checksConfinement = true;
+  }
+
+  /** Fails if another stage uses the timers or workers of {@code owner}, which is a data race. */
+  void checkConfinement(StageId owner) {
+    InvariantViolation.check(
+        !checksConfinement || runningStage == null || runningStage == owner,
+        "stage=%s runs code of stage=%s",
+        String.valueOf(runningStage),
+        owner);
   }
 
   public boolean isAlive() {
@@ -132,10 +151,14 @@ public final class SimulatedProcess implements Scheduler, Workers {
         busy = true;
         events.schedule((long) (meanTaskNanos * random.nextExponential()), this::runQueuedTasks);
       }
+      StageId outerStage = runningStage;
+      runningStage = task.stage();
       try {
         task.action().run();
       } catch (RuntimeException exception) {
         onFailure.accept(exception);
+      } finally {
+        runningStage = outerStage;
       }
     }
   }
@@ -164,7 +187,7 @@ public final class SimulatedProcess implements Scheduler, Workers {
 
   /** Runs {@code task} outside all stages, like a worker or a disk's thread. */
   void scheduleInBackground(long delayNanos, Runnable task) {
-    events.schedule(delayNanos, () -> runOnCore(new Task(task, /* isContinuation= */ false)));
+    events.schedule(delayNanos, () -> runOnCore(new Task(null, task, /* isContinuation= */ false)));
   }
 
   @Override

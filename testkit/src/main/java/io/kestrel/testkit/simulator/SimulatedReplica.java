@@ -407,8 +407,8 @@ public final class SimulatedReplica {
                             extraSyncNanos / 2
                                 + random.nextLong(MAX_DISK_DELAY_NANOS * diskDelayFactor),
                             () -> runDiskTask(process, task)),
-                    task -> process.schedule(0, task),
-                    task -> process.getStage(StageId.EXECUTION).schedule(0, task),
+                    process.getStage(StageId.ORDERING)::queueTask,
+                    process.getStage(StageId.EXECUTION)::queueTask,
                     FastSignatureScheme.INSTANCE,
                     random)));
     Diagnostics diagnostics = simulation.getLog().createDiagnostics(getName());
@@ -416,7 +416,7 @@ public final class SimulatedReplica {
         simulation.getNetwork().createEndpoint(host, member, process, diagnostics);
     Map<StageId, StageRuntime> runtimes = new EnumMap<>(StageId.class);
     for (StageId stage : StageId.values()) {
-      runtimes.put(stage, hooks.decorateStage(process.getStage(stage).createRuntime(stage)));
+      runtimes.put(stage, hooks.decorateStage(process.getStage(stage).createRuntime()));
     }
     StageRuntime ordering = Objects.requireNonNull(runtimes.get(StageId.ORDERING));
     Environment environment =
@@ -478,6 +478,7 @@ public final class SimulatedReplica {
       replica.applyRepair(pendingRepair);
     }
     replica.start();
+    process.enableConfinementCheck();
   }
 
   private void runDiskTask(SimulatedProcess process, Runnable task) {

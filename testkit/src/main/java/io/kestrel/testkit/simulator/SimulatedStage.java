@@ -26,6 +26,7 @@ public final class SimulatedStage implements Scheduler, Workers, Executor {
   private static final long MAX_MAINTENANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final long MAX_WAKEUP_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
+  private final StageId stage;
   private final SimulatedProcess process;
   private final EventQueue events;
   private final RandomGenerator random;
@@ -38,13 +39,15 @@ public final class SimulatedStage implements Scheduler, Workers, Executor {
   private boolean isStalled;
   private boolean isDeliveryScheduled;
 
-  SimulatedStage(SimulatedProcess process, EventQueue events, RandomGenerator random) {
+  SimulatedStage(
+      StageId stage, SimulatedProcess process, EventQueue events, RandomGenerator random) {
+    this.stage = stage;
     this.process = process;
     this.events = events;
     this.random = random;
   }
 
-  StageRuntime createRuntime(StageId stage) {
+  StageRuntime createRuntime() {
     return new StageRuntime(stage, this, this, this);
   }
 
@@ -65,7 +68,12 @@ public final class SimulatedStage implements Scheduler, Workers, Executor {
 
   /** Runs {@code task} on this thread now, or after the tasks that wait for it. */
   public void runTask(Runnable task) {
-    addTask(new Task(task, /* isContinuation= */ false));
+    addTask(new Task(stage, task, /* isContinuation= */ false));
+  }
+
+  /** Runs {@code task} after the events that are due. Any thread may call it. */
+  void queueTask(Runnable task) {
+    events.schedule(0, () -> runTask(task));
   }
 
   private void addTask(Task task) {
@@ -114,7 +122,7 @@ public final class SimulatedStage implements Scheduler, Workers, Executor {
       isDeliveryScheduled = true;
       events.schedule(
           random.nextLong(maxInboxDelayNanos),
-          () -> addTask(new Task(this::deliverMessages, /* isContinuation= */ true)));
+          () -> addTask(new Task(stage, this::deliverMessages, /* isContinuation= */ true)));
     }
   }
 
@@ -137,6 +145,7 @@ public final class SimulatedStage implements Scheduler, Workers, Executor {
 
   @Override
   public Cancellable schedule(long delayNanos, Runnable task) {
+    process.checkConfinement(stage);
     Timer timer = new Timer(task);
     events.schedule(delayNanos, () -> runTask(timer));
     return timer;
@@ -145,6 +154,7 @@ public final class SimulatedStage implements Scheduler, Workers, Executor {
   /** The task and its result are separate events, so other events can come between them. */
   @Override
   public <T> void submit(Pool pool, Supplier<T> task, Consumer<T> onResult) {
+    process.checkConfinement(stage);
     long maxNanos =
         switch (pool) {
           case VERIFICATION, CERTIFICATES -> MAX_VERIFICATION_NANOS;
