@@ -22,6 +22,12 @@
     <module>consensus</module>
     <module>ledger</module>
     <module>core</module>
+    <module>ordering</module>
+    <module>sync</module>
+    <module>archive</module>
+    <module>execution</module>
+    <module>api</module>
+    <module>replica</module>
     <module>storage</module>
     <module>client</module>
     <module>support</module>
@@ -113,6 +119,36 @@
       <dependency>
         <groupId>io.kestrel</groupId>
         <artifactId>kestrel-core</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.kestrel</groupId>
+        <artifactId>kestrel-ordering</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.kestrel</groupId>
+        <artifactId>kestrel-sync</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.kestrel</groupId>
+        <artifactId>kestrel-archive</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.kestrel</groupId>
+        <artifactId>kestrel-execution</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.kestrel</groupId>
+        <artifactId>kestrel-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.kestrel</groupId>
+        <artifactId>kestrel-replica</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

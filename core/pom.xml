@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>kestrel-core</artifactId>
-  <description>The deterministic replica state machine.</description>
+  <description>What a replica's stages share: their ports, messages and stores.</description>
 
   <dependencies>
     <dependency>
@@ -20,16 +20,7 @@
     </dependency>
     <dependency>
       <groupId>io.kestrel</groupId>
-      <artifactId>kestrel-consensus</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.kestrel</groupId>
       <artifactId>kestrel-ledger</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.code-intelligence</groupId>
-      <artifactId>jazzer-junit</artifactId>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

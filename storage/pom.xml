@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.kestrel</groupId>
-      <artifactId>kestrel-core</artifactId>
+      <artifactId>kestrel-replica</artifactId>
     </dependency>
     <dependency>
       <groupId>software.amazon.awssdk</groupId>

@@ -1,4 +1,5 @@
 package io.kestrel.testkit.mutation;
+import java.nio.file.NoSuchFileException;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,7 +14,7 @@ import java.util.stream.Stream;
 /**
  * A protocol bug, as one replacement in one source file.
  *
- * @param className relative to {@code io.kestrel}; its first segment names the module
+ * @param className relative to {@code io.kestrel}
  * @param original text that occurs exactly once in the file, apart from white space
  * @param expectedFailure a regular expression for part of the message of the detector's failure
  */
@@ -24,9 +25,15 @@ record Mutation(
     String replacement,
     Detector detector,
     String expectedFailure) {
-  Path getSourceFile() {
-    String module = className.substring(0, className.indexOf('.'));
-    return Path.of("..", module, "src/main/java/io/kestrel", className.replace('.', '/') + ".java");
+  Path getSourceFile() throws IOException {
+    String file = "src/main/java/io/kestrel/" + className.replace('.', '/') + ".java";
+    try (Stream<Path> modules = Files.list(Path.of(".."))) {
+      return modules
+          .map(module -> module.resolve(file))
+          .filter(Files::exists)
+          .findFirst()
+          .orElseThrow(() -> new NoSuchFileException(file));
+    }
   }
 
   /** Returns the source file's text with the bug. */

@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+    xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.kestrel</groupId>
+    <artifactId>kestrel</artifactId>
+    <version>0.6.0</version>
+  </parent>
+
+  <artifactId>kestrel-api</artifactId>
+  <description>Clients' sessions, checkpoints, proofs and signed statements.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-consensus</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-core</artifactId>
+    </dependency>
+  </dependencies>
+</project>
