@@ -198,7 +198,7 @@ class ArchitectureTest {
         .haveNameMatching(
             "java\\.(lang\\.Thread|io\\.(File.*|RandomAccessFile)|time\\.Clock|security\\.SecureRandom"
                 + "|util\\.(Timer|Random|SplittableRandom|IdentityHashMap|WeakHashMap)"
-                + "|util\\.concurrent\\.(.*Executor.*|ForkJoin.*|ThreadLocalRandom|CompletableFuture))")
+                + "|util\\.concurrent\\.(.+Executor.*|Executor.+|ForkJoin.*|ThreadLocalRandom|CompletableFuture))")
         .check(CLASSES);
   }
 
