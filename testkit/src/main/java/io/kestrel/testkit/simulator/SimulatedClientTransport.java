@@ -114,7 +114,7 @@ final class SimulatedClientTransport implements FrameTransport {
       Pipe downstream = new Pipe(replica.getHost(), host, process::runTask);
       SimulatedStage apiStage = server.getStage(StageId.API);
       upstream = new Pipe(host, replica.getHost(), apiStage::runTask);
-      upstream.send(() -> session = api.openSession(createSink(apiStage, downstream)));
+      upstream.send(() -> session = api.openSession(createSink(server, downstream)));
       poll(server, upstream, downstream);
     }
 
@@ -151,11 +151,11 @@ final class SimulatedClientTransport implements FrameTransport {
       }
     }
 
-    private FrameSink createSink(SimulatedStage apiStage, Pipe downstream) {
+    private FrameSink createSink(SimulatedProcess server, Pipe downstream) {
       return new FrameSink() {
         @Override
         public void send(ServerFrame frame) {
-          apiStage.checkCurrentStage("FrameSink.send");
+          server.checkConfinement(StageId.API);
           downstream.send(
               () -> {
                 if (!closed) {

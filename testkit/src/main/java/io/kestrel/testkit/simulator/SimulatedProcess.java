@@ -71,7 +71,10 @@ public final class SimulatedProcess implements Scheduler, Workers {
     checksConfinement = true;
   }
 
-  /** Fails if another stage uses the timers or workers of {@code owner}, which is a data race. */
+  /**
+   * Fails if another stage uses the timers, workers or sessions of {@code owner}, which is a data
+   * race.
+   */
   void checkConfinement(StageId owner) {
     InvariantViolation.check(
         !checksConfinement || runningStage == null || runningStage == owner,

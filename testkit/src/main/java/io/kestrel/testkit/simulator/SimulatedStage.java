@@ -3,7 +3,6 @@ package io.kestrel.testkit.simulator;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.stage.StageId;
 import io.kestrel.core.stage.StageRuntime;
-import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.testkit.simulator.SimulatedProcess.Task;
@@ -34,7 +33,6 @@ public final class SimulatedStage implements Scheduler, Workers, Executor {
   private final Deque<Runnable> inbox = new ArrayDeque<>();
   private long maxInboxDelayNanos = MAX_WAKEUP_NANOS;
   private long meanTaskNanos;
-  private int runningTaskCount;
   private boolean isBusy;
   private boolean isStalled;
   private boolean isDeliveryScheduled;
@@ -89,24 +87,8 @@ public final class SimulatedStage implements Scheduler, Workers, Executor {
         isBusy = true;
         events.schedule((long) (meanTaskNanos * random.nextExponential()), this::finishTask);
       }
-      SimulatedProcess.Task task = runQueue.remove();
-      process.runOnCore(
-          new SimulatedProcess.Task(() -> runAction(task.action()), task.isContinuation()));
+      process.runOnCore(runQueue.remove());
     }
-  }
-
-  private void runAction(Runnable action) {
-    runningTaskCount++;
-    try {
-      action.run();
-    } finally {
-      runningTaskCount--;
-    }
-  }
-
-  /** Fails if the caller runs on another stage, which would be a data race on a real server. */
-  void checkCurrentStage(String operation) {
-    InvariantViolation.check(runningTaskCount > 0, "%s ran outside its stage", operation);
   }
 
   private void finishTask() {
