@@ -18,6 +18,7 @@ import io.kestrel.client.internal.session.CallFailedException;
 import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.internal.session.Principal;
 import io.kestrel.client.internal.session.ReplicaSelector;
+import io.kestrel.client.internal.session.RetryBudget;
 import io.kestrel.client.internal.session.Router;
 import io.kestrel.client.internal.session.SessionEnvironment;
 import io.kestrel.client.internal.settlement.ReturnSubmitter;
@@ -124,6 +125,7 @@ public final class ConnectionCore {
             runtime.random(),
             runtime.transport(),
             statistics,
+            new RetryBudget(),
             new ArrayList<>());
     trustedState = new TrustedState(state, stateStore, runtime.workerExecutor(), this::execute);
     router =

@@ -52,7 +52,7 @@ public final class LedgerReads {
   private final TrustedState trustedState;
   private final FreshnessCheck freshnessCheck;
   private final BankHomeCheck homeCheck;
-  private final RetryBudget retryBudget = new RetryBudget();
+  private final RetryBudget retryBudget;
   private final BalanceReads balances;
   private final ReadWindow window;
   private int spreadReadCount;
@@ -65,6 +65,7 @@ public final class LedgerReads {
       TrustedState trustedState) {
     this.scheduler = environment.scheduler();
     this.router = router;
+    this.retryBudget = environment.retryBudget();
     this.window = new ReadWindow(scheduler);
     this.balances = new BalanceReads(scheduler, router, retryBudget);
     this.trustedState = trustedState;
@@ -157,7 +158,6 @@ public final class LedgerReads {
   }
 
   public void onTick() {
-    retryBudget.onTick();
     freshnessCheck.onTick();
   }
 

@@ -1,5 +1,6 @@
 package io.kestrel.client.internal.session;
 
+import io.kestrel.client.internal.session.RetryBudget.CallKind;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -40,8 +41,8 @@ public final class CallContext {
   }
 
   /**
-   * Marks a read of the application: its retries draw on {@code budget}, and it fails at a quota.
-   * The calls that transfers and feeds need do neither, so reads cannot starve them.
+   * Marks a read of the application: all its retries draw on {@code budget}, and it fails at a
+   * quota. The calls that transfers and feeds need draw on it only after a timeout or an overload.
    */
   public void limitRetries(RetryBudget budget) {
     retryBudget = budget;
@@ -51,16 +52,13 @@ public final class CallContext {
     return retryBudget != null && !isFinished();
   }
 
-  /** Returns whether one further call to a replica may be sent now. */
-  boolean tryRetry() {
-    return !isFinished && (retryBudget == null || retryBudget.tryAcquire());
+  boolean isApplicationRead() {
+    return retryBudget != null;
   }
 
-  /** Reports that {@code count} retries have led to an answer. */
-  void returnRetryTokens(int count) {
-    if (retryBudget != null) {
-      retryBudget.addTokens(count);
-    }
+  /** Returns whether a poll that gave no value may be repeated now. */
+  private boolean tryRepeatPoll() {
+    return retryBudget == null || retryBudget.tryAcquire(CallKind.APPLICATION_READ);
   }
 
   /** Returns whether {@code failure} ends this call once f + 1 voters report it. */
@@ -80,11 +78,13 @@ public final class CallContext {
         0,
         index -> MIN_POLL_BACKOFF_NANOS << Math.min(index, MAX_POLL_DOUBLINGS),
         index ->
-            index == 0 || tryRetry()
+            index == 0 || tryRepeatPoll()
                 ? poll.get()
                     .thenApply(
                         value -> {
-                          returnRetryTokens(index > 0 && value.isPresent() ? 1 : 0);
+                          if (retryBudget != null && index > 0 && value.isPresent()) {
+ retryBudget.refundRetries(CallKind.APPLICATION_READ, 1);
+}
                           return value;
                         })
                 : CompletableFuture.completedFuture(Optional.empty()),

@@ -109,6 +109,10 @@ public final class ClusterSession {
     return selector;
   }
 
+  public RetryBudget getRetryBudget() {
+    return environment.retryBudget();
+  }
+
   public boolean isConfirmed() {
     return confirmer.isConfirmed();
   }

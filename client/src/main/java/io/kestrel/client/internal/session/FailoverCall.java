@@ -64,6 +64,7 @@ public final class FailoverCall<T> {
   private final FailureTally failures = new FailureTally();
   private final Map<ReplicaLink, Object> consentKeysByLink = new HashMap<>();
   private final Deque<CallAttempt> attempts = new ArrayDeque<>();
+  private @Nullable ReadRetries retries;
   private int attemptCount;
   private int failureCount;
   private int idleCount;
@@ -113,14 +114,16 @@ public final class FailoverCall<T> {
       scheduleAttempt(MIN_BACKOFF_NANOS << Math.min(idleCount++, MAX_IDLE_DOUBLINGS));
       return;
     }
-    if (attemptCount > 0 && !callContext.tryRetry()) {
+    if (retries == null) {
+      retries = new ReadRetries(callContext, session.getRetryBudget());
+    } else if (!retries.tryRetry(attempts.getLast().suggestsOverload())) {
       scheduleAttempt(MIN_BACKOFF_NANOS << Math.min(idleCount++, MAX_BACKOFF_DOUBLINGS));
       return;
     }
     if (attempts.size() == MAX_ATTEMPT_COUNT) {
       attempts.remove().close();
     }
-    CallAttempt attempt = new CallAttempt(session, link);
+    CallAttempt attempt = new CallAttempt(session, link, attemptCount == 0 ? null : retries);
     attempts.add(attempt);
     attemptCount++;
     attempt.start(callContext.getPrincipal(), exchange.createFrame(session));
@@ -137,9 +140,25 @@ public final class FailoverCall<T> {
   private final class CallAttempt extends Attempt {
     private final ClusterSession session;
 
-    CallAttempt(ClusterSession session, ReplicaLink link) {
+    /** Null for the first attempt, whose answer shows that no retry was needed. */
+    private final @Nullable ReadRetries refundableRetries;
+
+    private boolean hasOverloadFailure;
+
+    CallAttempt(ClusterSession session, ReplicaLink link, @Nullable ReadRetries refundableRetries) {
       super(scheduler, link);
       this.session = session;
+      this.refundableRetries = refundableRetries;
+    }
+
+    boolean suggestsOverload() {
+      return hasOverloadFailure || (isOpen() && !session.getSelector().isSuspected(getLink()));
+    }
+
+    private void refundRetries() {
+      if (refundableRetries != null) {
+        refundableRetries.refundRetries();
+      }
     }
 
     @Override
@@ -160,7 +179,7 @@ public final class FailoverCall<T> {
       }
       timer.cancel();
       closeOthers(attempts);
-      callContext.returnRetryTokens(attemptCount - 1);
+      refundRetries();
       result.complete(value);
     }
 
@@ -178,9 +197,10 @@ public final class FailoverCall<T> {
       if (result.isDone()) {
         return;
       }
+      hasOverloadFailure = Failures.isOverload(failure);
       callContext.recordFailure(failure);
       if (callContext.isFinal(failure) && failures.countFailure(session, getLink(), failure)) {
-        callContext.returnRetryTokens(attemptCount - 1);
+        refundRetries();
         timer.cancel();
         attempts.forEach(Attempt::close);
         result.completeExceptionally(new CallFailedException(failures.mergeMessages(failure)));

@@ -42,6 +42,12 @@ public final class Failures {
         || failure.getCode() == ErrorCode.ROLLED_BACK;
   }
 
+  /** Returns whether {@code failure} reports a full queue or an exhausted quota. */
+  public static boolean isOverload(Failure failure) {
+    return failure.getCode() == ErrorCode.OVERLOADED
+        || failure.getCode() == ErrorCode.QUOTA_EXCEEDED;
+  }
+
   /** Makes a replica's failure safe to log: a known code, bounded length, no control characters. */
   static Failure sanitize(Failure failure) {
     return failure.toBuilder()

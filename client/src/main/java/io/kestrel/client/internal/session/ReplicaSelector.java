@@ -110,6 +110,23 @@ public final class ReplicaSelector {
         : select(ReplicaLink::isResponsive, spreadIndex, attemptIndex);
   }
 
+  /**
+   * Returns whether the voter is silent or penalized, and one of at most f such voters. More
+   * cannot all be faulty, and rather show that the cluster or this process is overloaded.
+   */
+  public boolean isSuspected(ReplicaLink link) {
+    if (!link.isResponsive()) {
+      return links.stream().filter(other -> !other.isResponsive()).count() <= faultTolerance;
+    }
+    long nowNanos = scheduler.getMonotonicNanos();
+    long faultAgeNanos = link.getHealth().getFaultAgeNanos(nowNanos);
+    return link.isPenalized()
+        && links.stream()
+                .filter(other -> other.getHealth().getFaultAgeNanos(nowNanos) < faultAgeNanos)
+                .count()
+            < faultTolerance;
+  }
+
   private static boolean isWritable(ReplicaLink link) {
     return link.isResponsive() && link.acceptsWrites();
   }

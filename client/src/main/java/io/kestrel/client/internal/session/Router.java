@@ -363,6 +363,7 @@ public final class Router {
 
   private void onTick() {
     tick++;
+    environment.retryBudget().onTick();
     long nowMillis = environment.scheduler().getWallClockMillis();
     searchStartTick = nowMillis - lastTickMillis > SUSPENSION_MILLIS ? tick : searchStartTick;
     lastTickMillis = nowMillis;

@@ -19,6 +19,7 @@ public record SessionEnvironment(
     RandomGenerator random,
     FrameTransport transport,
     Diagnostics diagnostics,
+    RetryBudget retryBudget,
     List<Principal> principals) {
 
   public Hash createNonce() {

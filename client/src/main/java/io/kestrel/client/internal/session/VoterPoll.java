@@ -32,6 +32,15 @@ public final class VoterPoll {
     }
   }
 
+  /** Why a voter is asked. */
+  private enum Cause {
+    FIRST_ATTEMPT,
+    /** A failure or a disagreement. */
+    FAULT,
+    /** A delay, or a failure for the replica's load. */
+    OVERLOAD
+  }
+
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** How many timeouts a poll with large replies or live voters may last. */
@@ -51,9 +60,9 @@ public final class VoterPoll {
   private final CompletableFuture<Boolean> result = new CompletableFuture<>();
   private final FailureTally failures = new FailureTally();
   private final List<PollAttempt> attempts = new ArrayList<>();
+  private final ReadRetries retries;
   private int hedgeCount;
   private int timeoutCount;
-  private int retryCount;
   private Cancellable timer = () -> {};
 
   private VoterPoll(
@@ -69,6 +78,7 @@ public final class VoterPoll {
     this.frame = frame;
     this.counter = counter;
     this.voters = voters;
+    this.retries = new ReadRetries(callContext, session.getRetryBudget());
   }
 
   /**
@@ -98,17 +108,17 @@ public final class VoterPoll {
       int firstVoterCount,
       Counter counter) {
     VoterPoll poll = new VoterPoll(scheduler, callContext, session, voters, frame, counter);
-    poll.askVoters(firstVoterCount, /* isRetry= */ false);
+    poll.askVoters(firstVoterCount, Cause.FIRST_ATTEMPT);
     return poll.result;
   }
 
   /** Extends the poll to the first {@code voterCount} voters. */
-  private void askVoters(int voterCount, boolean isRetry) {
+  private void askVoters(int voterCount, Cause cause) {
+    boolean isRetry = cause != Cause.FIRST_ATTEMPT;
     while (attempts.size() < Math.min(voterCount, voters.size())
-        && (!isRetry || callContext.tryRetry())) {
-      PollAttempt attempt = new PollAttempt(scheduler, voters.get(attempts.size()));
+        && (!isRetry || retries.tryRetry(cause == Cause.OVERLOAD))) {
+      PollAttempt attempt = new PollAttempt(voters.get(attempts.size()), isRetry);
       attempts.add(attempt);
-      retryCount += isRetry ? 1 : 0;
       attempt.start(callContext.getPrincipal(), frame);
     }
     timer.cancel();
@@ -133,7 +143,7 @@ public final class VoterPoll {
 
   private void sendHedgedCalls() {
     hedgeCount++;
-    askVoters(voters.size(), /* isRetry= */ true);
+    askVoters(voters.size(), Cause.OVERLOAD);
   }
 
   private boolean hasUnaskedVoters() {
@@ -142,9 +152,6 @@ public final class VoterPoll {
 
   private void complete(boolean isDecided) {
     closeAttempts();
-    if (isDecided) {
-      callContext.returnRetryTokens(retryCount);
-    }
     result.complete(isDecided);
   }
 
@@ -154,16 +161,26 @@ public final class VoterPoll {
   }
 
   private final class PollAttempt extends Attempt {
-    PollAttempt(Scheduler scheduler, ReplicaLink link) {
+    private final boolean isRetry;
+
+    PollAttempt(ReplicaLink link, boolean isRetry) {
       super(scheduler, link);
+      this.isRetry = isRetry;
+    }
+
+    private void refundRetries() {
+      if (isRetry) {
+        retries.refundRetries();
+      }
     }
 
     @Override
     public void onReply(ServerFrame frame) {
       if (counter.addReply(getLink(), frame)) {
+        refundRetries();
         complete(true);
       } else {
-        closeUndecided(/* hasFailed= */ false);
+        closeUndecided(/* hasFailed= */ false, Cause.FAULT);
       }
     }
 
@@ -171,22 +188,22 @@ public final class VoterPoll {
     public void onFailure(Failure failure) {
       callContext.recordFailure(failure);
       if (callContext.isFinal(failure) && failures.countFailure(session, getLink(), failure)) {
-        callContext.returnRetryTokens(retryCount);
+        refundRetries();
         closeAttempts();
         result.completeExceptionally(new CallFailedException(failure));
       } else {
         // The other voters probably report the same quota, which then decides the poll.
         boolean awaitsOthers = failure.getCode() == ErrorCode.QUOTA_EXCEEDED;
-        closeUndecided(/* hasFailed= */ !awaitsOthers);
+        closeUndecided(/* hasFailed= */ !awaitsOthers, Failures.isOverload(failure) ? Cause.OVERLOAD : Cause.FAULT);
       }
     }
 
-    private void closeUndecided(boolean hasFailed) {
+    private void closeUndecided(boolean hasFailed, Cause cause) {
       close();
       boolean haveAllAnswered = attempts.stream().noneMatch(Attempt::isOpen);
       if (hasUnaskedVoters() && (hasFailed || haveAllAnswered)) {
         // One voter replaces one that has failed. A disagreement may need them all.
-        askVoters(hasFailed ? attempts.size() + 1 : voters.size(), /* isRetry= */ true);
+        askVoters(hasFailed ? attempts.size() + 1 : voters.size(), cause);
       } else if (haveAllAnswered) {
         complete(false);
       }

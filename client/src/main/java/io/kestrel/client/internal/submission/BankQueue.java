@@ -44,6 +44,9 @@ public final class BankQueue {
   /** Under lasting overload a longer queue saves no more transfers, and delays the recovery. */
   private static final long MAX_OVERLOAD_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** The voters' admission queues keep the cluster busy, so this one need only span a few cuts. */
+  private static final long MAX_REJECTED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   /** The rejections that a later entry can end. */
   private static final Set<ErrorCode> REVERSIBLE_CODES =
       EnumSet.of(
@@ -55,6 +58,7 @@ public final class BankQueue {
   private final int bankId;
   private final Deque<Submission> submissions = new ArrayDeque<>();
   private final BankWindow window = new BankWindow();
+  private final OverloadWindow overloadWindow = new OverloadWindow();
 
   /** Replaced by a key rotation, on any thread. */
   private volatile Principal principal;
@@ -102,6 +106,15 @@ public final class BankQueue {
 
   BankWindow getWindow() {
     return window;
+  }
+
+  OverloadWindow getOverloadWindow() {
+    return overloadWindow;
+  }
+
+  /** Returns the index, in the order of preference, of the voter that gets the bank's requests. */
+  int getSpreadIndex() {
+    return principal.getSpreadIndex() + overloadWindow.getVoterOffset();
   }
 
   public Principal getPrincipal() {
@@ -280,9 +293,11 @@ public final class BankQueue {
 
   /** Refuses the transfers that have waited too long for a window. */
   void shedBacklog(long nowNanos, Consumer<Submission> refuse) {
+    long overloadWaitNanos =
+        overloadWindow.isOverloadConfirmed() ? MAX_REJECTED_WAIT_NANOS : MAX_OVERLOAD_WAIT_NANOS;
     while (!submissions.isEmpty()
         && submissions.element().getAgeNanos(nowNanos)
-            > (isOverloaded ? MAX_OVERLOAD_WAIT_NANOS : MAX_WAIT_NANOS)) {
+            > (isOverloaded ? overloadWaitNanos : MAX_WAIT_NANOS)) {
       isOverloaded = true;
       refuse.accept(submissions.remove());
     }

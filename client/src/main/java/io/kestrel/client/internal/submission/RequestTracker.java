@@ -37,12 +37,6 @@ public final class RequestTracker {
 
   private static final long MAX_BACKLOG_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /**
-   * When many requests time out together, the cluster is usually slow, and sending all again would
-   * add to its load. A few show whether their voter is at fault; its penalty releases the rest.
-   */
-  private static final int MAX_PROBES_PER_TICK = 32;
-
   /** Correct voters execute a cut within this time of each other. */
   private static final long OVERTAKING_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
@@ -142,7 +136,7 @@ public final class RequestTracker {
   /** Returns the voter that should get the bank's next request, or null if nothing may be sent. */
   static @Nullable ReplicaLink selectLink(ClusterSession session, BankQueue bank) {
     return session.isWritable()
-        ? session.getSelector().selectForWrite(bank.getPrincipal().getSpreadIndex(), 0)
+        ? session.getSelector().selectForWrite(bank.getSpreadIndex(), 0)
         : null;
   }
 
@@ -286,12 +280,15 @@ public final class RequestTracker {
         }
       }
     }
-    int probeCount = 0;
-    // Newest first, so that a voter cannot tell which of its overdue requests are probed.
-    for (int index = unexpired.size() - 1; index >= 0; index--) {
-      if (unexpired.get(index).resendIfDue(nowNanos, probeCount < MAX_PROBES_PER_TICK)) {
-        probeCount++;
+    // Rejected requests go oldest first, so that none waits until its expiry.
+    for (SentRequest request : unexpired) {
+      if (request.isRejected()) {
+        request.resendIfDue(nowNanos);
       }
+    }
+    // Newest first, so that a voter cannot tell which of its overdue requests the budget covers.
+    for (int index = unexpired.size() - 1; index >= 0; index--) {
+      unexpired.get(index).resendIfDue(nowNanos);
     }
     List<SentRequest> queued =
         unexpired.stream().filter(request -> !provingRequests.contains(request)).toList();

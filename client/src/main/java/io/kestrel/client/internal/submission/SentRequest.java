@@ -10,6 +10,8 @@ import io.kestrel.client.internal.session.ClusterSession;
 import io.kestrel.client.internal.session.FailureTally;
 import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.internal.session.ReplicaLink;
+import io.kestrel.client.internal.session.ReplicaSelector;
+import io.kestrel.client.internal.session.RetryBudget.CallKind;
 import io.kestrel.client.internal.session.Router;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
@@ -68,6 +70,10 @@ final class SentRequest {
 
   private boolean isFinished;
   private boolean isInBankWindow = true;
+
+  /** Whether the latest attempt has failed with {@code OVERLOADED}. */
+  private boolean isRejected;
+
   private @Nullable SubmissionIndex index;
   private @Nullable FailureTally failures;
   private @Nullable Failure lastFailure;
@@ -95,6 +101,7 @@ final class SentRequest {
     this.signedLedgerSize = session.computeLowerBound(ReplicaState::getLedgerSize);
     this.nextDeadlineNanos = signedNanos;
     bank.getWindow().recordSent(request.getTransferCount());
+    bank.getOverloadWindow().recordSent();
   }
 
   BankQueue getBank() {
@@ -137,6 +144,10 @@ final class SentRequest {
     return isFinished;
   }
 
+  boolean isRejected() {
+    return isRejected;
+  }
+
   List<Submission> listOpenSubmissions() {
     return submissions.stream().filter(submission -> !submission.isFinished()).toList();
   }
@@ -161,7 +172,10 @@ final class SentRequest {
   void sendTo(ReplicaLink link) {
     if (sendCount > 0) {
       statistics.countFailover();
+    } else {
+      session.getRetryBudget().recordFirstAttempt(CallKind.REQUEST);
     }
+    clearRejection();
     if (attempts.size() == MAX_ATTEMPT_COUNT) {
       attempts.remove(0).close();
     }
@@ -179,34 +193,52 @@ final class SentRequest {
   /**
    * Sends the request to the next voter if the latest attempt has failed or timed out, or if that
    * attempt's voter has stopped sending even its periodic state.
-   *
-   * @param mayProbe whether a timeout suffices although the voter has shown no fault
-   * @return whether the request was sent for that reason alone
    */
-  boolean resendIfDue(long nowNanos, boolean mayProbe) {
+  void resendIfDue(long nowNanos) {
     if (sendCount == 0) {
-      return false;
+      return;
     }
     SubmitAttempt lastAttempt = attempts.get(attempts.size() - 1);
     ReplicaLink lastLink = lastAttempt.getLink();
     if (sendCount == 1 && lastAttempt.isOpen()) {
       lastLink.onRequestOpen();
     }
-    boolean isProbe = lastAttempt.isOpen() && lastLink.isResponsive() && !lastLink.isPenalized();
     boolean isDue = nowNanos - nextSendNanos >= 0 || !lastLink.isResponsive();
-    if (rejection != null || !isDue || (isProbe && !mayProbe) || !session.isWritable()) {
-      return false;
+    if (rejection != null
+        || !isDue
+        || (isRejected && !bank.getOverloadWindow().allowsResend())
+        || !session.isWritable()) {
+      return;
     }
-    int spreadIndex = bank.getPrincipal().getSpreadIndex();
-    ReplicaLink link = session.getSelector().selectForWrite(spreadIndex, sendCount);
+    ReplicaSelector selector = session.getSelector();
+    int spreadIndex = bank.getSpreadIndex();
+    ReplicaLink link = selector.selectForWrite(spreadIndex, isRejected ? 0 : sendCount);
     if (link != null && link.equals(lastLink)) {
-      link = session.getSelector().selectForWrite(spreadIndex, sendCount + 1);
+      link = selector.selectForWrite(spreadIndex, isRejected ? 1 : sendCount + 1);
     }
-    if (link == null) {
-      return false;
+    if (link != null
+        && (isLeavingFailedVoter(lastAttempt)
+            || session.getRetryBudget().tryAcquire(CallKind.REQUEST))) {
+      sendTo(link);
     }
-    sendTo(link);
-    return isProbe;
+  }
+
+  /**
+   * When many requests time out together, the cluster is usually slow, and sending all again would
+   * add to its load. A few show whether their voter is at fault; its penalty releases the rest.
+   */
+  private boolean isLeavingFailedVoter(SubmitAttempt lastAttempt) {
+    return !lastAttempt.isOpen()
+        || (session.getSelector().isSuspected(lastAttempt.getLink())
+            && attempts.stream().filter(Attempt::isOpen).count()
+                < session.getConfiguration().getWeakQuorumSize());
+  }
+
+  private void clearRejection() {
+    if (isRejected) {
+      isRejected = false;
+      bank.getOverloadWindow().clearRejection();
+    }
   }
 
   /** Reports that a request which was signed clearly later has its outcome. */
@@ -261,11 +293,13 @@ final class SentRequest {
     markFinished();
   }
 
-  /** Subtracts this expired or finished request from its {@link BankWindow}. Idempotent. */
+  /** Subtracts this expired or finished request from its bank's windows. Idempotent. */
   void releaseBankWindow() {
     if (isInBankWindow) {
       isInBankWindow = false;
       bank.getWindow().recordFinished(request.getTransferCount());
+      clearRejection();
+      bank.getOverloadWindow().recordFinished();
     }
   }
 
@@ -366,12 +400,20 @@ final class SentRequest {
     }
     // The first retry is immediate, unless it would add to an overload.
     long nowNanos = scheduler.getMonotonicNanos();
-    boolean isOverload =
-        failure.getCode() == ErrorCode.OVERLOADED || failure.getCode() == ErrorCode.QUOTA_EXCEEDED;
+    if (failure.getCode() == ErrorCode.OVERLOADED && isInBankWindow) {
+      isRejected = true;
+      bank.getOverloadWindow()
+          .recordRejection(
+              attempt.getLink(),
+              session.getConfiguration().getWeakQuorumSize(),
+              signedNanos,
+              request.getTransferCount(),
+              nowNanos);
+    }
     long backoffNanos = (Router.TICK_NANOS / 2) << Math.min(failureCount, MAX_BACKOFF_DOUBLINGS);
-    nextSendNanos = nowNanos + (failureCount == 0 && !isOverload ? 0 : backoffNanos);
+    nextSendNanos = nowNanos + (failureCount == 0 && !Failures.isOverload(failure) ? 0 : backoffNanos);
     failureCount++;
-    resendIfDue(nowNanos, /* mayProbe= */ false);
+    resendIfDue(nowNanos);
   }
 
   private final class SubmitAttempt extends Attempt {
@@ -392,7 +434,9 @@ final class SentRequest {
       if (isComplete()) {
         closeAnswered();
         closeOthers(attempts);
-        bank.getWindow().recordReceipt(request.getTransferCount(), scheduler.getMonotonicNanos());
+        long nowNanos = scheduler.getMonotonicNanos();
+        bank.getWindow().recordReceipt(request.getTransferCount(), nowNanos);
+        bank.getOverloadWindow().recordReceipt(nowNanos);
         markFinished();
       }
     }

@@ -85,7 +85,7 @@ public final class Submitter {
   /** Banks that wait for the {@link RequestWindow}. They send one request each, round-robin. */
   private final Set<BankQueue> readyBanks = new LinkedHashSet<>();
 
-  /** Banks that wait for their own {@link BankWindow}. */
+  /** Banks that wait for their own {@link OverloadWindow} or {@link BankWindow}. */
   private final Set<BankQueue> limitedBanks = new LinkedHashSet<>();
 
   /** Banks whose admission is checked a second time, and whether a current head preceded that. */
@@ -388,10 +388,11 @@ public final class Submitter {
     }
     // Otherwise the next retry of the blocked banks would end its linger early.
     blockedBanks.remove(bank);
+    long nowNanos = scheduler.getMonotonicNanos();
     int allowedCount =
-        bank.getWindow()
-            .computeAllowedCount(
-                bank.getSize(), link.getExtraDelayNanos(), scheduler.getMonotonicNanos());
+        Math.min(
+            bank.getOverloadWindow().computeAllowedCount(nowNanos),
+            bank.getWindow().computeAllowedCount(bank.getSize(), link.getExtraDelayNanos(), nowNanos));
     if (allowedCount == 0) {
       limitedBanks.add(bank);
       return;
