@@ -110,6 +110,11 @@ public final class BankThrottle {
         > scheduler.getMonotonicNanos() - Scheduler.TICK_NANOS;
   }
 
+  /** Returns whether a correct leader may throttle all busy banks, because execution lags. */
+  public boolean isChainWindowFull() {
+    return FOLLOWER_TOLERANCE * unordered.totalBytes >= window.getChainWindowBytes();
+  }
+
   public long getUnorderedBytes(int bankId) {
     return unordered.getBankBytes(bankId);
   }

@@ -44,10 +44,10 @@ final class OverdueRequests {
     return overdueNanosByOwner.getOrDefault(owner, 0L);
   }
 
-  void resendRequests(long nowNanos) {
+  void resendRequests(long nowNanos, long toleranceNanos) {
     List<PendingRequest> overdue = new ArrayList<>();
     overdueNanosByOwner.clear();
-    long overdueAgeNanos = OVERDUE_AGE_NANOS + router.getWaitToleranceNanos();
+    long overdueAgeNanos = OVERDUE_AGE_NANOS + toleranceNanos;
     for (PendingRequest pending : table.getAll()) {
       if (nowNanos - pending.arrivalNanos < overdueAgeNanos) {
         break;

@@ -47,6 +47,7 @@ public final class PendingRequest extends RequestCheck {
 
   final long arrivalNanos;
   final int returnCount;
+  final RequestQuota.Usage usage;
 
   /** The own chain's executed height before the look-up; later batches are checked in memory. */
   final long lookupHeight;
@@ -99,6 +100,7 @@ public final class PendingRequest extends RequestCheck {
     super(request, bankKey, sender, lookupComplete);
     this.origin = origin;
     this.returnCount = CheckCost.countReturns(request);
+    this.usage = RequestQuota.Usage.measure(request);
     this.informedLeader = origin == Origin.CLIENT ? null : sender;
     this.arrivalNanos = arrivalNanos;
     this.forwardNanos = arrivalNanos;

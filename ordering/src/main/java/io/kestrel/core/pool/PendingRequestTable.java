@@ -11,15 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The pool's requests in arrival order, with the totals that its limits are stated in. */
 final class PendingRequestTable {
-  private static final int MAX_TRANSFER_COUNT = 131_072;
+  /**
+   * Limits what peers send. They have admitted it, so it must exceed any correct peer's {@link
+   * AdmissionWindow}.
+   */
+  final RequestQuota poolQuota = new RequestQuota(4);
 
-  private static final int MAX_REQUEST_COUNT = 32_768;
-
-  /** Bounds memory. One owner alone can use a quarter. */
-  final FairQuota transferQuota = new FairQuota(MAX_TRANSFER_COUNT, 3);
-
-  /** Bounds the signature checks that a batch waits for. One owner alone can use a sixteenth. */
-  final FairQuota requestQuota = new FairQuota(MAX_REQUEST_COUNT, 15);
+  /** Limits what clients send. It also counts the requests that wait for admission. */
+  final RequestQuota clientQuota = new RequestQuota(16);
 
   private final Map<Request, PendingRequest> requests = new LinkedHashMap<>();
 
@@ -62,18 +61,14 @@ final class PendingRequestTable {
   }
 
   private void setOwner(PendingRequest pending, FairQuota.@Nullable Owner owner) {
-    // A group counts as a transfer for each leg, and as a request for each signature. So does
-    // each return, whose check reads the disk.
-    int transferCount = pending.submittedKeyCount + pending.request.getLegCount();
-    int signatureCount = Math.max(pending.request.countSignatures(), pending.returnCount);
     if (pending.owner != null) {
-      transferQuota.addUsage(pending.owner, -transferCount);
-      requestQuota.addUsage(pending.owner, -signatureCount);
+      poolQuota.removeUsage(pending.owner, pending.usage);
+      clientQuota.removeUsage(pending.owner, pending.usage);
     }
     pending.owner = owner;
     if (owner != null) {
-      transferQuota.addUsage(owner, transferCount);
-      requestQuota.addUsage(owner, signatureCount);
+      poolQuota.addUsage(owner, pending.usage);
+      clientQuota.addUsage(owner, pending.usage);
     }
   }
 }

@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class PoolCapacity {
   private static final long MAX_UNEXECUTED_TRANSFER_COUNT = 400_000;
 
-  /** Equals the SDK's smallest window, so a small overload is absorbed without refusals. */
-  private static final int MAX_BACKLOG_REQUEST_COUNT = 256;
-
   /** Longer than a change of coordinator throttles a bank, so only lasting overload is refused. */
   private static final long MAX_THROTTLED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -37,10 +34,10 @@ final class PoolCapacity {
   }
 
   boolean admitsFromPeer(FairQuota.PeerOwner peer, Request request) {
-    return !isOverloaded()
+    return !isOverloaded(table.poolQuota)
         && CheckCost.countReturns(request) <= CheckCost.MAX_RETURN_COUNT
-        && !isOverQuota(peer)
-        && !isOverQuota(FairQuota.BankOwner.create(request));
+        && !table.poolQuota.isExhaustedBy(peer)
+        && !table.poolQuota.isExhaustedBy(FairQuota.BankOwner.create(request));
   }
 
   /** Returns why a client's request does not fit, or null. */
@@ -53,24 +50,25 @@ final class PoolCapacity {
           returnCount,
           CheckCost.MAX_RETURN_COUNT);
     }
-    if (isOverloaded()) {
+    RequestQuota quota = table.clientQuota;
+    if (isOverloaded(quota)) {
       return Refusal.create(
           RefusalCode.OVERLOADED,
           "waitingTransferCount=%d waitingRequestCount=%d unexecutedTransferCount=%d; retry"
               + " later",
-          table.transferQuota.getTotalUsage(),
-          table.requestQuota.getTotalUsage(),
+          quota.transfers.getTotalUsage(),
+          quota.signatures.getTotalUsage(),
           recentIds.getUnexecutedCount());
     }
     FairQuota.BankOwner bank = FairQuota.BankOwner.create(request);
-    if (isOverQuota(bank) || hasBacklog(bank)) {
+    if (quota.isExhaustedBy(bank)) {
       return Refusal.create(
           RefusalCode.QUOTA_EXCEEDED,
           "bankId=%d has used its share with waitingTransferCount=%d waitingRequestCount=%d;"
               + " retry later",
           bank.bankId(),
-          table.transferQuota.getUsage(bank),
-          table.requestQuota.getUsage(bank));
+          quota.transfers.getUsage(bank),
+          quota.signatures.getUsage(bank));
     }
     if (overdueRequests.getOverdueNanos(bank) > MAX_THROTTLED_NANOS
         && throttle.isRecentlyThrottled(bank.bankId())
@@ -81,27 +79,12 @@ final class PoolCapacity {
               + " waitingTransferCount=%d; retry later",
           bank.bankId(),
           throttle.getUnorderedBytes(bank.bankId()),
-          table.transferQuota.getUsage(bank));
+          quota.transfers.getUsage(bank));
     }
     return null;
   }
 
-  /**
-   * A bank's quota holds more requests than a slow leader checks within its timeout. The leader
-   * would drop some, and this voter would then suspect it of censorship.
-   */
-  private boolean hasBacklog(FairQuota.BankOwner bank) {
-    return table.requestQuota.getUsage(bank) >= MAX_BACKLOG_REQUEST_COUNT
-        && overdueRequests.getOverdueNanos(bank) > 0;
-  }
-
-  private boolean isOverloaded() {
-    return table.transferQuota.isFull()
-        || table.requestQuota.isFull()
-        || recentIds.getUnexecutedCount() >= MAX_UNEXECUTED_TRANSFER_COUNT;
-  }
-
-  private boolean isOverQuota(FairQuota.Owner owner) {
-    return table.transferQuota.isExhaustedBy(owner) || table.requestQuota.isExhaustedBy(owner);
+  private boolean isOverloaded(RequestQuota quota) {
+    return quota.isFull() || recentIds.getUnexecutedCount() >= MAX_UNEXECUTED_TRANSFER_COUNT;
   }
 }

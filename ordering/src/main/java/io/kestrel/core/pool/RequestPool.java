@@ -77,6 +77,7 @@ public final class RequestPool implements ChainListener {
   private final OverdueRequests overdueRequests;
   private final BankThrottle throttle;
   private final PoolCapacity capacity;
+  private final AdmissionControl admissionControl;
   private final DeadlineGate deadlineGate;
   private final ReadBudget readBudget;
   private final MajorityClock majorityClock;
@@ -116,6 +117,15 @@ public final class RequestPool implements ChainListener {
             scheduler);
     this.overdueRequests = new OverdueRequests(table, router, throttle, this::isAwaitingBatch);
     this.capacity = new PoolCapacity(table, recentIds, overdueRequests, throttle);
+    this.admissionControl =
+        new AdmissionControl(
+            new AdmissionWindow<>(
+                () ->
+                    router.getBaseDelays(
+                        availability.getExtraDelayNanos() - pacingDelayNanos.getAsLong())),
+            table.clientQuota,
+            this::addFromClient,
+            environment);
     this.deadlineGate = new DeadlineGate(chains, views, majorityClock, router, scheduler);
     this.majorityClock = majorityClock;
     this.readBudget = new ReadBudget(views, availability::needsQueryingVoter, scheduler);
@@ -125,10 +135,12 @@ public final class RequestPool implements ChainListener {
   /** Returns the length of each of the pool's queues, by name. */
   public Map<String, Long> measureQueueDepths() {
     return Map.of(
+        "admission_requests",
+        (long) admissionControl.getQueueSize(),
         "pool_requests",
-        (long) table.requestQuota.getTotalUsage(),
+        (long) table.poolQuota.signatures.getTotalUsage(),
         "pool_transfers",
-        (long) table.transferQuota.getTotalUsage(),
+        (long) table.poolQuota.transfers.getTotalUsage(),
         "signature_checks",
         (long) checker.getQueueSize(),
         "unexecuted_transfers",
@@ -142,12 +154,28 @@ public final class RequestPool implements ChainListener {
 
   /** Takes a request from a client. */
   public void submit(Request request, SubmissionListener listener) {
+    if (admissionControl.hasCapacity() || table.find(request) != null) {
+      admissionControl.admitRequest(request, listener);
+    } else if (!tryRefuse(request, listener)) {
+      admissionControl.enqueueOrRefuse(request, listener);
+    }
+  }
+
+  private boolean tryRefuse(Request request, SubmissionListener listener) {
     Refusal refusal = findRefusal(request);
     if (refusal != null) {
       listener.onRefused(refusal);
-      return;
+    }
+    return refusal != null;
+  }
+
+  /** Returns the new entry, or null if the request is refused or was in the pool. */
+  private @Nullable PendingRequest addFromClient(Request request, SubmissionListener listener) {
+    if (tryRefuse(request, listener)) {
+      return null;
     }
     PendingRequest pending = table.find(request);
+    boolean isNew = pending == null;
     if (pending == null) {
       pending = Objects.requireNonNull(addRequest(request, identityKey, Origin.CLIENT));
       boolean deferred = router.isFollowing() && deferredChecks.tryDefer(pending);
@@ -166,6 +194,7 @@ public final class RequestPool implements ChainListener {
     if (pending.isComplete()) {
       onChecked(List.of(pending));
     }
+    return isNew ? pending : null;
   }
 
   /** Takes requests from a replica of this cluster. */
@@ -192,7 +221,7 @@ public final class RequestPool implements ChainListener {
         continue;
       }
       PendingRequest pending = null;
-      if (capacity.admitsFromPeer(peer, request) && !checker.isBacklogged(sender, request)) {
+      if (capacity.admitsFromPeer(peer, request)) {
         pending =
             findOrAddFromPeer(request, sender, prefetching ? Origin.PREFETCH : Origin.PEER, relay);
       } else {
@@ -407,12 +436,23 @@ public final class RequestPool implements ChainListener {
   /** Drops obsolete requests, and spreads overdue ones. Called periodically. */
   public void onTick() {
     long nowNanos = scheduler.getMonotonicNanos();
-    onChecked(deferredChecks.startOverdueChecks(router.getWaitToleranceNanos()));
+    long toleranceNanos = router.getWaitToleranceNanos() + admissionControl.getQueueingDelayNanos();
+    onChecked(deferredChecks.startOverdueChecks(toleranceNanos));
     if (nowNanos >= nextPurgeNanos) {
       nextPurgeNanos = nowNanos + PURGE_INTERVAL_NANOS;
       table.removeIf(pending -> isObsolete(pending, nowNanos));
     }
-    overdueRequests.resendRequests(nowNanos);
+    overdueRequests.resendRequests(nowNanos, toleranceNanos);
+    admissionControl.onTick(this::isWaitingElsewhere);
+  }
+
+  /** Returns whether {@code pending} has left the pool, or waits for anything but its turn. */
+  private boolean isWaitingElsewhere(PendingRequest pending) {
+    return !pending.isPooled()
+        || pending.getState() == RequestCheck.State.CHECKING_RETURNS
+        || pending.getState() == RequestCheck.State.RESOLVING
+        || pending.isDeferredForDeadline()
+        || (throttle.isRecentlyThrottled(pending.getBankId()) && !throttle.isChainWindowFull());
   }
 
   @Override
@@ -434,6 +474,7 @@ public final class RequestPool implements ChainListener {
         if (certified != null && certified.isSubmittedHere()) {
           TimedStep.CERTIFICATION.recordDuration(
               diagnostics, chain.getLastLink().getArrivalNanos() - certified.arrivalNanos);
+          admissionControl.completeRequest(certified);
         }
         // The client needs the positions of the duplicates.
         if (certified != null
@@ -531,6 +572,8 @@ public final class RequestPool implements ChainListener {
         if (leading || pending.isSubmittedHere()) {
           offered.add(pending);
         }
+      } else if (pending.isPooled()) {
+        admissionControl.completeRequest(pending);
       }
       answerListeners(pending);
       chargeWastedCheck(pending);

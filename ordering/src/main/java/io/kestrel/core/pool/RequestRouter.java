@@ -109,10 +109,21 @@ public final class RequestRouter {
    * short.
    */
   long getWaitToleranceNanos() {
+    return getIntervalToleranceNanos() + LAGS_PER_WAIT * directory.getEventLoopLagNanos();
+  }
+
+  /** {@code machineDelayNanos} is what slow disks and late timers add to a commit. */
+  AdmissionWindow.BaseDelays getBaseDelays(long machineDelayNanos) {
+    return new AdmissionWindow.BaseDelays(
+        getIntervalToleranceNanos(),
+        Math.max(0, machineDelayNanos),
+        directory.getEventLoopLagNanos() > 0);
+  }
+
+  private long getIntervalToleranceNanos() {
     return Math.max(
             directory.scaleInterval(BASE_WAIT_NANOS), pacedIntervalNanos.getAsLong() * 5 / 2)
-        - BASE_WAIT_NANOS
-        + LAGS_PER_WAIT * directory.getEventLoopLagNanos();
+        - BASE_WAIT_NANOS;
   }
 
   /** Returns whether another replica leads. */

@@ -1,7 +1,6 @@
 package io.kestrel.core.verification;
 
 import io.kestrel.protocol.crypto.PublicKey;
-import io.kestrel.protocol.transfer.Request;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -9,36 +8,22 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The requests that wait for a worker. The banks of all sources are served round-robin, so a flood
- * delays only itself. Votes wait for the leader's requests, so those take all but one turn in
- * {@link #TURN_CYCLE_LENGTH}; with every turn, a lying leader could keep the requests that it
- * censors unchecked.
+ * The requests that wait for a worker. The replicas that admitted them are served round-robin, so a
+ * flood delays only its sender, and each one's in the order of admission. Votes wait for the
+ * leader's requests, so those take all but one turn in {@link #TURN_CYCLE_LENGTH}; with every turn,
+ * a lying leader could keep the requests that it censors unchecked.
  */
 final class CheckQueue<T extends RequestCheck> {
   private static final int TURN_CYCLE_LENGTH = 16;
 
   private final Deque<T> leaderRequests = new ArrayDeque<>();
-  private final Map<Flow, Deque<T>> queueByFlow = new HashMap<>();
+  private final Map<PublicKey, Deque<T>> queueBySender = new HashMap<>();
   private final Deque<Deque<T>> rotation = new ArrayDeque<>();
   private int turnIndex;
   private int size;
 
-  private record Flow(PublicKey sender, int bankId) {
-    Flow(PublicKey sender, Request request) {
-      this(sender, request.getHeader().bankId());
-    }
-  }
-
   int getSize() {
     return size;
-  }
-
-  /**
-   * Returns how many requests of {@code sender}, of the bank of {@code request}, wait for a turn.
-   */
-  int getFlowSize(PublicKey sender, Request request) {
-    Deque<T> queue = queueByFlow.get(new Flow(sender, request));
-    return queue == null ? 0 : queue.size();
   }
 
   void addRequest(T check, boolean fromLeader) {
@@ -47,9 +32,7 @@ final class CheckQueue<T extends RequestCheck> {
       leaderRequests.add(check);
       return;
     }
-    Deque<T> queue =
-        queueByFlow.computeIfAbsent(
-            new Flow(check.sender, check.request), _ -> new ArrayDeque<>(1));
+    Deque<T> queue = queueBySender.computeIfAbsent(check.sender, _ -> new ArrayDeque<>(1));
     if (queue.isEmpty()) {
       rotation.add(queue);
     }
@@ -69,7 +52,7 @@ final class CheckQueue<T extends RequestCheck> {
     Deque<T> queue = rotation.remove();
     T check = queue.remove();
     if (queue.isEmpty()) {
-      queueByFlow.remove(new Flow(check.sender, check.request));
+      queueBySender.remove(check.sender);
     } else {
       rotation.add(queue);
     }

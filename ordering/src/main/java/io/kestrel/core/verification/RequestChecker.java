@@ -7,10 +7,8 @@ import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.core.verification.RequestCheck.State;
 import io.kestrel.protocol.batch.MarkedRequest;
-import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.runtime.Scheduler;
-import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,11 +35,6 @@ public final class RequestChecker<T extends RequestCheck> {
    * would otherwise be idle while the replica thread executes a large cut.
    */
   private static final long THROUGHPUT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
-
-  /**
-   * A quarter of a peer's quota, so that one bank's flood leaves room for the peer's other banks.
-   */
-  private static final int MAX_FLOW_SIZE = 512;
 
   private final SigningContext signing;
   private final TransferIdIndex index;
@@ -82,10 +75,6 @@ public final class RequestChecker<T extends RequestCheck> {
    */
   public void addListener(Consumer<List<T>> listener) {
     listeners.add(listener);
-  }
-
-  public boolean isBacklogged(PublicKey sender, Request request) {
-    return queue.getSize() >= MAX_FLOW_SIZE && queue.getFlowSize(sender, request) >= MAX_FLOW_SIZE;
   }
 
   public int getQueueSize() {

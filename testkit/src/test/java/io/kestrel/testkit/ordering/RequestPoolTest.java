@@ -318,14 +318,12 @@ class RequestPoolTest {
   @Test
   void certifiedRequestsReturnTheirQuota() {
     floodUntilRefused(BANK, RequestHeader.MAX_TRANSFER_COUNT);
-    do {
-      finishChecks();
-    } while (!workers.tasks.isEmpty());
+    finishChecks();
 
     certifyRequest(selectRequests().getFirst().request());
 
     assertThat(submit(createRequest(BANK, 1)).code).isNull();
-    assertThat(drainCheckedRequests()).hasSize(32 - 1);
+    assertThat(drainCheckedRequests()).hasSize(32);
   }
 
   @ParameterizedTest
@@ -474,6 +472,7 @@ class RequestPoolTest {
       drained.addAll(selected);
       selected.forEach(marked -> certifyRequest(marked.request()));
       harness.pipeline.executeAll();
+      finishChecks();
     }
     return drained;
   }

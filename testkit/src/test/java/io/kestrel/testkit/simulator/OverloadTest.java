@@ -18,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Load beyond what the first region's signature checks can carry, on virtual time. */
 class OverloadTest {
@@ -57,9 +56,6 @@ class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Followers take a request in the leader's queue of checks for an omitted one.",
-      withExceptions = AssertionError.class)
   void overloadOfSlowSignatureChecksReplacesNoLeader() {
     startNetwork(SUSTAINABLE_RATE / 8);
     heavyBank = openUnbatchedBank();

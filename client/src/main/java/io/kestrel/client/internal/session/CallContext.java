@@ -83,8 +83,8 @@ public final class CallContext {
                     .thenApply(
                         value -> {
                           if (retryBudget != null && index > 0 && value.isPresent()) {
- retryBudget.refundRetries(CallKind.APPLICATION_READ, 1);
-}
+                            retryBudget.refundRetries(CallKind.APPLICATION_READ, 1);
+                          }
                           return value;
                         })
                 : CompletableFuture.completedFuture(Optional.empty()),

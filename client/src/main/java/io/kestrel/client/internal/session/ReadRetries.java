@@ -13,7 +13,8 @@ final class ReadRetries {
   ReadRetries(CallContext callContext, RetryBudget budget) {
     this.callContext = callContext;
     this.budget = budget;
-    this.kind = callContext.isApplicationRead() ? CallKind.APPLICATION_READ : CallKind.INTERNAL_READ;
+    this.kind =
+        callContext.isApplicationRead() ? CallKind.APPLICATION_READ : CallKind.INTERNAL_READ;
     budget.recordFirstAttempt(kind);
   }
 

@@ -111,8 +111,8 @@ public final class ReplicaSelector {
   }
 
   /**
-   * Returns whether the voter is silent or penalized, and one of at most f such voters. More
-   * cannot all be faulty, and rather show that the cluster or this process is overloaded.
+   * Returns whether the voter is silent or penalized, and one of at most f such voters. More cannot
+   * all be faulty, and rather show that the cluster or this process is overloaded.
    */
   public boolean isSuspected(ReplicaLink link) {
     if (!link.isResponsive()) {

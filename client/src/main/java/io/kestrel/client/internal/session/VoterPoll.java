@@ -194,7 +194,9 @@ public final class VoterPoll {
       } else {
         // The other voters probably report the same quota, which then decides the poll.
         boolean awaitsOthers = failure.getCode() == ErrorCode.QUOTA_EXCEEDED;
-        closeUndecided(/* hasFailed= */ !awaitsOthers, Failures.isOverload(failure) ? Cause.OVERLOAD : Cause.FAULT);
+        closeUndecided(
+            /* hasFailed= */ !awaitsOthers,
+            Failures.isOverload(failure) ? Cause.OVERLOAD : Cause.FAULT);
       }
     }
 

@@ -45,7 +45,7 @@ public final class BankQueue {
   private static final long MAX_OVERLOAD_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The voters' admission queues keep the cluster busy, so this one need only span a few cuts. */
-  private static final long MAX_REJECTED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long MAX_EXCESS_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** The rejections that a later entry can end. */
   private static final Set<ErrorCode> REVERSIBLE_CODES =
@@ -292,13 +292,16 @@ public final class BankQueue {
   }
 
   /** Refuses the transfers that have waited too long for a window. */
-  void shedBacklog(long nowNanos, Consumer<Submission> refuse) {
-    long overloadWaitNanos =
-        overloadWindow.isOverloadConfirmed() ? MAX_REJECTED_WAIT_NANOS : MAX_OVERLOAD_WAIT_NANOS;
+  void shedBacklog(long nowNanos, int maxRequestSize, Consumer<Submission> refuse) {
     while (!submissions.isEmpty()
         && submissions.element().getAgeNanos(nowNanos)
-            > (isOverloaded ? overloadWaitNanos : MAX_WAIT_NANOS)) {
+            > (isOverloaded ? MAX_OVERLOAD_WAIT_NANOS : MAX_WAIT_NANOS)) {
       isOverloaded = true;
+      refuse.accept(submissions.remove());
+    }
+    long maxSize = overloadWindow.computeMaxQueuedCount(maxRequestSize);
+    while (submissions.size() > maxSize
+        && submissions.element().getAgeNanos(nowNanos) > MAX_EXCESS_WAIT_NANOS) {
       refuse.accept(submissions.remove());
     }
   }

@@ -20,10 +20,16 @@ final class OverloadWindow {
   private static final double MIN_WINDOW = 1.0 / 32;
   private static final double DECREASE_FACTOR = 0.8;
 
+  /** Absorbs the bursts of a small bank that signs each transfer by itself. */
+  private static final int MIN_QUEUED_COUNT = 4;
+
   /** A window grows by one request per round trip, or by this fraction if that is more. */
   private static final double MIN_GROWTH_FRACTION = 1.0 / 16;
 
-  /** After this time without a rejection, the window doubles per round trip until it is unused. */
+  /**
+   * After this time without a rejection, an unconfirmed limit ends. A confirmed one doubles per
+   * round trip, and ends once it has not been full for this long.
+   */
   private static final long RECOVERY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final Set<ReplicaLink> rejectingVoters = new HashSet<>(0);
@@ -41,9 +47,9 @@ final class OverloadWindow {
 
   /** Returns how many transfers a new request may hold; 0 if the bank must wait for a receipt. */
   int computeAllowedCount(long nowNanos) {
-    if (isLimited()
-        && rejectedCount == 0
-        && nowNanos - Math.max(lastRejectionNanos, lastFullNanos) >= RECOVERY_DELAY_NANOS) {
+    long lastSignalNanos =
+        isConfirmed ? Math.max(lastRejectionNanos, lastFullNanos) : lastRejectionNanos;
+    if (isLimited() && rejectedCount == 0 && nowNanos - lastSignalNanos >= RECOVERY_DELAY_NANOS) {
       window = UNLIMITED;
       isConfirmed = false;
       rejectingVoters.clear();
@@ -52,15 +58,20 @@ final class OverloadWindow {
       lastFullNanos = nowNanos;
       return 0;
     }
-    return (int) (Math.min(window, 1) * RequestHeader.MAX_TRANSFER_COUNT);
+    return getMaxRequestSize();
   }
 
   boolean allowsResend() {
     return openCount - rejectedCount < getSlotCount();
   }
 
-  boolean isOverloadConfirmed() {
-    return isConfirmed;
+  /** Returns how many unsent transfers the window admits in about half a round trip. */
+  long computeMaxQueuedCount(int maxRequestSize) {
+    return isConfirmed
+        ? Math.max(
+            MIN_QUEUED_COUNT,
+            (long) Math.max(1, getSlotCount() / 2) * Math.min(maxRequestSize, getMaxRequestSize()))
+        : Long.MAX_VALUE;
   }
 
   /** Returns how many voters after its usual one the bank sends to. A decrease advances it. */
@@ -112,6 +123,10 @@ final class OverloadWindow {
 
   private boolean isLimited() {
     return window != UNLIMITED;
+  }
+
+  private int getMaxRequestSize() {
+    return (int) (Math.min(window, 1) * RequestHeader.MAX_TRANSFER_COUNT);
   }
 
   private int getSlotCount() {

@@ -411,7 +411,8 @@ final class SentRequest {
               nowNanos);
     }
     long backoffNanos = (Router.TICK_NANOS / 2) << Math.min(failureCount, MAX_BACKOFF_DOUBLINGS);
-    nextSendNanos = nowNanos + (failureCount == 0 && !Failures.isOverload(failure) ? 0 : backoffNanos);
+    nextSendNanos =
+        nowNanos + (failureCount == 0 && !Failures.isOverload(failure) ? 0 : backoffNanos);
     failureCount++;
     resendIfDue(nowNanos);
   }

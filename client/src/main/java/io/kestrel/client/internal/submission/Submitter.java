@@ -392,7 +392,8 @@ public final class Submitter {
     int allowedCount =
         Math.min(
             bank.getOverloadWindow().computeAllowedCount(nowNanos),
-            bank.getWindow().computeAllowedCount(bank.getSize(), link.getExtraDelayNanos(), nowNanos));
+            bank.getWindow()
+                .computeAllowedCount(bank.getSize(), link.getExtraDelayNanos(), nowNanos));
     if (allowedCount == 0) {
       limitedBanks.add(bank);
       return;
@@ -492,7 +493,10 @@ public final class Submitter {
     blockedBanks.forEach(bank -> bank.refuseOverdue(nowNanos, router::describeProblem));
     requeueLimitedBanks();
     for (BankQueue bank : readyBanks) {
-      bank.shedBacklog(nowNanos, submission -> scheduleRefusal(submission, OVERLOAD));
+      bank.shedBacklog(
+          nowNanos,
+          settings.maxTransfersPerRequest(),
+          submission -> scheduleRefusal(submission, OVERLOAD));
       bank.refuseOverdue(nowNanos, () -> OVERLOAD_CAUSE);
     }
   }
