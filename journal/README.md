@@ -26,6 +26,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 ## Global order and exchange
 
 - [Cuts instead of rounds](cuts-instead-of-rounds.md)
+- [Three stages on three threads](stages.md)
 - [The execution stage](execution-stage.md)
 - [The API stage](api-stage.md)
 - [Acceptors: rules, argument and models](acceptors.md)

@@ -103,7 +103,7 @@ class MemoryLimitsTest {
         + readScaledLimit("core.api.call.CallMemory.MAX_HELD_BYTES")
         + readLimit("core.api.submission.Submissions.MAX_WAITING_BYTES")
         + readLimit("core.api.submission.Submissions.MAX_WAITING_TRANSFER_COUNT") * TABLE_ROW_BYTES
-        + readLimit("core.pool.PendingRequestTable.MAX_TRANSFER_COUNT") * POOLED_TRANSFER_BYTES;
+        + readLimit("core.pool.RequestQuota.MAX_TRANSFER_COUNT") * POOLED_TRANSFER_BYTES;
   }
 
   private static long sumPeerBytes() throws ReflectiveOperationException {
@@ -130,6 +130,8 @@ class MemoryLimitsTest {
         + TRAFFIC_CLASS_COUNT * readTransportLimit("getMaxTotalQueuedBytes")
         + readLimit("server.datagram.DatagramReceiver.MAX_TOTAL_FRAGMENT_COUNT") * datagramBytes
         + LOCAL_PEER_COUNT * readLimit("consensus.FutureMessageBuffer.MAX_BYTES_PER_SENDER")
+        + 2 * readScaledLimit("core.replica.PeerMessageRelay.MAX_EXECUTION_QUEUE_BYTES")
+        + 2 * readScaledLimit("core.replica.PeerMessageRelay.MAX_API_QUEUE_BYTES")
         + REGION_COUNT * chainBytes
         + (readLimit("core.execution.sync.SyncServer.MAX_PENDING_COUNT") + reservedCount)
             * readLimit("core.execution.sync.SyncServer.MAX_ENTRIES_BYTES")

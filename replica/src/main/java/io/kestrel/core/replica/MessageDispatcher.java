@@ -5,6 +5,7 @@ import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.VerificationBudgets;
 import io.kestrel.core.exchange.ExchangeMessage;
 import io.kestrel.core.runtime.DeliveryMode;
+import io.kestrel.core.runtime.MemoryBudget;
 import io.kestrel.core.runtime.NetworkListener;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.stage.StageId;
@@ -56,13 +57,14 @@ final class MessageDispatcher implements NetworkListener {
       LeaderLocator leaderLocator,
       VerificationBudgets budgets,
       StageLinks links,
+      MemoryBudget memoryBudget,
       Diagnostics diagnostics) {
     this.directory = directory;
     this.leaderLocator = leaderLocator;
     this.budgets = budgets;
     this.diagnostics = diagnostics;
     for (StageId stage : List.of(StageId.EXECUTION, StageId.API)) {
-      relays.put(stage, new PeerMessageRelay(stage, links, diagnostics));
+      relays.put(stage, new PeerMessageRelay(stage, links, memoryBudget, diagnostics));
       StagePort<MessageDispatcher> port =
           links.createPort("invalid_messages", stage, StageId.ORDERING, MAX_PENDING_CHARGE_COUNT);
       port.bind(this);

@@ -1,5 +1,6 @@
 package io.kestrel.core.replica;
 
+import io.kestrel.core.runtime.MemoryBudget;
 import io.kestrel.core.stage.StageId;
 import io.kestrel.core.stage.StageLinks;
 import io.kestrel.core.stage.StagePort;
@@ -16,11 +17,13 @@ import java.util.function.Consumer;
  * unknown peers count as one sender. The rest is lost, as on a full connection.
  */
 final class PeerMessageRelay {
-  private static final long MAX_QUEUED_BYTES = 64 << 20;
+  private static final int MAX_EXECUTION_QUEUE_BYTES = 24 << 20;
+  private static final int MAX_API_QUEUE_BYTES = 2 << 20;
   private static final int MESSAGE_OVERHEAD_BYTES = 256;
   private static final int MAX_IDLE_SENDER_COUNT = 4_096;
 
   private final StagePort<Consumer<Runnable>> port;
+  private final long maxQueuedBytes;
   private final Diagnostics diagnostics;
 
   /** Only ordering uses the map. The receiving stage decrements the counters. */
@@ -28,12 +31,19 @@ final class PeerMessageRelay {
 
   private final AtomicLong unknownPeersQueuedBytes = new AtomicLong();
 
-  PeerMessageRelay(StageId stage, StageLinks links, Diagnostics diagnostics) {
+  PeerMessageRelay(StageId stage, StageLinks links, MemoryBudget budget, Diagnostics diagnostics) {
     this.diagnostics = diagnostics;
+    maxQueuedBytes = getMaxQueuedBytes(stage, budget);
     port =
         links.createPort(
-            stage.getLabel() + "_incoming_bytes", StageId.ORDERING, stage, MAX_QUEUED_BYTES);
+            stage.getLabel() + "_incoming_bytes", StageId.ORDERING, stage, maxQueuedBytes);
     port.bind(Runnable::run);
+  }
+
+  /** Returns the bound on the peer messages of {@code stage}, in each direction. */
+  static long getMaxQueuedBytes(StageId stage, MemoryBudget budget) {
+    return budget.scaleLimit(
+        stage == StageId.API ? MAX_API_QUEUE_BYTES : MAX_EXECUTION_QUEUE_BYTES);
   }
 
   static long computeCost(byte[] message) {
@@ -44,7 +54,7 @@ final class PeerMessageRelay {
   void relayMessage(PublicKey peer, boolean isKnown, byte[] message, Runnable handler) {
     AtomicLong queuedBytes = isKnown ? getCounter(peer) : unknownPeersQueuedBytes;
     long cost = computeCost(message);
-    if (queuedBytes.get() + cost > MAX_QUEUED_BYTES - port.getPendingCost()) {
+    if (queuedBytes.get() + cost > maxQueuedBytes - port.getPendingCost()) {
       diagnostics.countEvent("stage_message_dropped");
       return;
     }

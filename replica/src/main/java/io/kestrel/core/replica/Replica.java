@@ -21,6 +21,7 @@ import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.runtime.AddressProber;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.GatedNetwork;
+import io.kestrel.core.runtime.MemoryBudget;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.stage.Refusal;
 import io.kestrel.core.stage.RefusalCode;
@@ -140,13 +141,18 @@ public final class Replica {
             api.statusPublisher,
             environment);
     dispatcher =
-        new MessageDispatcher(state.directory, this::findLeader, state.budgets, links, samples);
+        new MessageDispatcher(
+            state.directory, this::findLeader, state.budgets, links, getMemoryBudget(), samples);
     ordering.connect(dispatcher);
     // The API's submissions must reach ordering after the results of all cuts that the API has
     // seen.
     peerPublisher =
         execution.connect(dispatcher, ordering, network, status -> executionStatus = status);
     api.connect(dispatcher);
+  }
+
+  private MemoryBudget getMemoryBudget() {
+    return new MemoryBudget(environment.workers().getMaxHeapBytes());
   }
 
   private Environment createEnvironment(StageId stage) {
@@ -156,7 +162,7 @@ public final class Replica {
         stage == StageId.EXECUTION
             ? runtime.workers()
             : RelayingWorkers.create(stage, links, runtime.workers()),
-        new StageNetwork(stage, links, network, environment.diagnostics()),
+        new StageNetwork(stage, links, getMemoryBudget(), network, environment.diagnostics()),
         environment.random(),
         environment.signatureScheme(),
         environment.diagnostics());

@@ -1,5 +1,6 @@
 package io.kestrel.core.replica;
 
+import io.kestrel.core.runtime.MemoryBudget;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.NetworkListener;
 import io.kestrel.core.runtime.Topic;
@@ -11,16 +12,22 @@ import io.kestrel.protocol.runtime.Diagnostics;
 
 /** Sends another stage's messages through ordering, and loses them while its queue is full. */
 final class StageNetwork implements Network {
-  private static final long MAX_QUEUED_BYTES = 32 << 20;
-
   private final StagePort<Network> port;
   private final Diagnostics diagnostics;
 
-  StageNetwork(StageId stage, StageLinks links, Network network, Diagnostics diagnostics) {
+  StageNetwork(
+      StageId stage,
+      StageLinks links,
+      MemoryBudget budget,
+      Network network,
+      Diagnostics diagnostics) {
     this.diagnostics = diagnostics;
     port =
         links.createPort(
-            stage.getLabel() + "_outgoing_bytes", stage, StageId.ORDERING, MAX_QUEUED_BYTES);
+            stage.getLabel() + "_outgoing_bytes",
+            stage,
+            StageId.ORDERING,
+            PeerMessageRelay.getMaxQueuedBytes(stage, budget));
     port.bind(network);
   }
 

@@ -2,6 +2,7 @@ package io.kestrel.core.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.core.runtime.MemoryBudget;
 import io.kestrel.core.stage.StageId;
 import io.kestrel.core.stage.StageLinks;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -20,6 +21,7 @@ class PeerMessageRelayTest {
       new PeerMessageRelay(
           StageId.EXECUTION,
           links,
+          new MemoryBudget(4L << 30),
           (Diagnostics)
               Proxy.newProxyInstance(
                   getClass().getClassLoader(),
@@ -36,7 +38,7 @@ class PeerMessageRelayTest {
     relayMessage(2, /* isKnown= */ true);
     links.deliverPending();
 
-    assertThat(deliveredSenders).hasSizeLessThan(64).endsWith(2);
+    assertThat(deliveredSenders).hasSizeLessThan(24).endsWith(2);
 
     relayMessage(1, /* isKnown= */ true);
     links.deliverPending();
