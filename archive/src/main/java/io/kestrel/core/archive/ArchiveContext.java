@@ -26,14 +26,15 @@ public record ArchiveContext(
     KnownPeers directory,
     SyncClient client,
     Environment environment) {
-  /** Called on the replica thread. */
+  /** Called on the execution stage. */
   RegionHistory getHistory() {
     ClusterState cluster = signer.ledger().findCluster(signer.clusterId());
     return cluster == null ? RegionHistory.INITIAL : cluster.getHistory();
   }
 
   /**
-   * Returns null unless this replica is a voter of an active cluster. Called on the replica thread.
+   * Returns null unless this replica is a voter of an active cluster. Called on the execution
+   * stage.
    */
   @Nullable Configuration findConfiguration() {
     ClusterState cluster = signer.ledger().findCluster(signer.clusterId());

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches dropped data from the region's archive. If that fails or is slow, it asks peers, who use
- * their own disks and archives. Used on the replica thread.
+ * their own disks and archives. Used on the execution stage.
  */
 final class ArchiveFetcher {
   private static final int MAX_RUNNING_READ_COUNT = 8;

@@ -12,8 +12,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that the region's store responds, is its own, and is write-once. Used on the replica
- * thread.
+ * Checks that the region's store responds, is its own, and is write-once. Used on the execution
+ * stage.
  */
 final class ArchiveMonitor {
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);

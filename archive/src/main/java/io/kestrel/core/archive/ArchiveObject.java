@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * in it.
  */
 sealed interface ArchiveObject {
-  /** Returns null if this replica lacks the manifest of a run. Called on the replica thread. */
+  /** Returns null if this replica lacks the manifest of a run. Called on the execution stage. */
   static @Nullable List<ArchiveObject> listObjects(ArchiveContext context, ArchivedRange range) {
     List<ArchiveObject> objects = new ArrayList<>();
     int level = context.getSegmentLevel();

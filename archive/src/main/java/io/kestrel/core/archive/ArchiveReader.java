@@ -53,7 +53,7 @@ final class ArchiveReader {
 
   /**
    * Returns the blocking step that answers {@code request}, or null unless the region may have
-   * dropped that data. Called on the replica thread.
+   * dropped that data. Called on the execution stage.
    */
   @Nullable Supplier<SyncResponse> prepareResponse(SyncRequest request) {
     RegionHistory history = context.getHistory();

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the damaged ranges of the region's archive. It verifies all objects in a slow cycle, and at
  * once a range in which a read has failed, a sampled segment is absent, or that follows a damaged
- * one. Used on the replica thread.
+ * one. Used on the execution stage.
  */
 final class ArchiveScrubber {
   /** One voter covers 500 GB in 23 days. */

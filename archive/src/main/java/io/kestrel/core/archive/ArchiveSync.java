@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the history that the ledger's {@link RegionHistory} assigns to this replica and its
- * region's archive. docs/durability.md has the rule for dropping. Used on the replica thread.
+ * region's archive. docs/durability.md has the rule for dropping. Used on the execution stage.
  */
 public final class ArchiveSync {
   private static final long CALL_READ_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);

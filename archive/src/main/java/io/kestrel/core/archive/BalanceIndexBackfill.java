@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Brings the {@link BalanceIndex} up to the retention floor, or past a long backfill. It copies the
  * index of one region's voters, each part once f + 1 of them agree on it. Meanwhile, and for what
- * that index lacks, it reads the archive. Used on the replica thread.
+ * that index lacks, it reads the archive. Used on the execution stage.
  */
 final class BalanceIndexBackfill {
 

@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The mutable form of a {@link DepartureEvidence}. Used on the replica thread. */
+/** The mutable form of a {@link DepartureEvidence}. Used on the execution stage. */
 final class Departure {
   final @Nullable Member member;
   final @Nullable PublicKey successorKey;

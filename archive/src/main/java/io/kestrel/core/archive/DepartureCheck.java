@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Collects the evidence that the history outlives each {@link Departure}. The disks that leave may
  * hold the last copy, so this disk and the archive count only if they have been read back since. A
  * release drops the entries below the retention floor, so it also needs the confirmations of their
- * deletion. Used on the replica thread.
+ * deletion. Used on the execution stage.
  */
 final class DepartureCheck {
   private final ArchiveContext context;

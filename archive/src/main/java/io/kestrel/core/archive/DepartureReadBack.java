@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Verifies the prefix that this region has dropped, for each departure that relies on the archive.
  * A voter continues from what f + 1 others have verified, so that replacements do not restart it.
- * Used on the replica thread.
+ * Used on the execution stage.
  */
 final class DepartureReadBack {
   /** Within this time, a removed voter that runs usually completes its own handover. */

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Verifies this voter's entries, ID runs and configuration proofs after a departure. Damage makes
  * the voter incomplete until it is repaired, for which the departing disks are still a source. A
  * successor's backfill has verified the same data, so its completion ends the pass. Used on the
- * replica thread; reads run on a worker.
+ * execution stage; reads run on a worker.
  */
 final class DiskReadBack {
   private static final int STEP_BYTES = 1 << 20;

@@ -9,7 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Keeps the {@link ArchiveFindings} across restarts. Used on the replica thread. */
+/** Keeps the {@link ArchiveFindings} across restarts. Used on the execution stage. */
 final class DurableFindings {
   private final ArchiveContext context;
   private ArchiveFindings findings;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when this voter proposes the region's next range, or the repair of a damaged one. Every
- * voter would, but each after another delay, so usually one does. Used on the replica thread.
+ * voter would, but each after another delay, so usually one does. Used on the execution stage.
  */
 final class HistoryCertifier {
   private static final long BASE_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(4);

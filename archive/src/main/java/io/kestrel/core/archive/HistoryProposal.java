@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Uploads one range if the region has an archive, and collects f + 1 other voters' signatures on
- * it. No replica can delete an upload, so it is given up only if it is damaged. Used on the replica
- * thread.
+ * it. No replica can delete an upload, so it is given up only if it is damaged. Used on the
+ * execution stage.
  */
 final class HistoryProposal {
   private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(400);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Applies the ledger's retention floor to the disk. A record says only that the archive once had a
  * range, so each segment and ID run is read back just before its local copy is deleted. Used on the
- * replica thread.
+ * execution stage.
  */
 final class HistoryPruner {
   private static final int STEP_SEGMENT_COUNT = 256;

@@ -18,7 +18,7 @@ import java.util.function.Supplier;
 
 /**
  * Signs another voter's {@link HistoryStatement} once it has verified the range. A request is
- * refused while that runs, so that its repetition succeeds. Used on the replica thread.
+ * refused while that runs, so that its repetition succeeds. Used on the execution stage.
  */
 final class HistorySigner {
 

@@ -6,7 +6,7 @@ import io.kestrel.ledger.Ledger;
 
 /**
  * Asks the other active regions whether they hold a prefix. A region's record may be a whole
- * retention old, and its store lost since. Used on the replica thread.
+ * retention old, and its store lost since. Used on the execution stage.
  */
 final class OtherRegionsPoll {
   private final ArchiveContext context;

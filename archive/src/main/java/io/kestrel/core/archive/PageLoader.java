@@ -14,7 +14,7 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Completes the tasks that read dropped entries, a few at a time. Used on the replica thread. */
+/** Completes the tasks that read dropped entries, a few at a time. Used on the execution stage. */
 final class PageLoader implements EntryTask.Loader {
   private static final int MAX_RUNNING_TASK_COUNT = 6;
   private static final int MAX_CACHED_BYTES = 16 << 20;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a part of derived data that no certified hash covers. It asks one voter for the part and
- * the others for its hash, and accepts it if f + 1 agree. Used on the replica thread.
+ * the others for its hash, and accepts it if f + 1 agree. Used on the execution stage.
  */
 final class PartVote {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);

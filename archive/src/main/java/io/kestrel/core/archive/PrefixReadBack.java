@@ -5,7 +5,7 @@ import io.kestrel.protocol.command.ArchivedRange;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Verifies archived ranges one at a time, at the store's speed. Used on the replica thread. */
+/** Verifies archived ranges one at a time, at the store's speed. Used on the execution stage. */
 final class PrefixReadBack {
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 

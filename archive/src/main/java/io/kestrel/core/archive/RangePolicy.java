@@ -6,7 +6,7 @@ import io.kestrel.ledger.RegionHistory;
 import io.kestrel.protocol.command.ArchivedRange;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which ranges a voter proposes and signs. Used on the replica thread. */
+/** Decides which ranges a voter proposes and signs. Used on the execution stage. */
 record RangePolicy(ArchiveContext context) {
   private static final long MAX_SEGMENT_COUNT = 64;
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Creates the objects of one range, from the local disk, the region's archives or peers. An object
- * that fails is retried later under the same name. Used on the replica thread.
+ * that fails is retried later under the same name. Used on the execution stage.
  */
 final class RangeUpload {
   private static final int MAX_RUNNING_OBJECT_COUNT = 2;

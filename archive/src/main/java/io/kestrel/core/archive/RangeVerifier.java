@@ -10,7 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Reads the objects of a range back, one at a time. Used on the replica thread. */
+/** Reads the objects of a range back, one at a time. Used on the execution stage. */
 record RangeVerifier(ArchiveContext context, ArchiveLocation location) {
   private static final int MAX_ATTEMPT_COUNT = 3;
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the store hold the verified root of each segment below its retention floor. Those roots
- * prove the archive's objects. Used on the replica thread.
+ * prove the archive's objects. Used on the execution stage.
  */
 final class RootBackfill {
   private final ArchiveContext context;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Obtains the {@link SecondFilter}s of the final runs below the retention floor. It builds each
  * part from the local run, or copies it from f + 1 voters that agree, or builds it from the
- * archive. Used on the replica thread.
+ * archive. Used on the execution stage.
  */
 final class SecondFilterBackfill {
   /** A step copies 336 KB, or reads 3.5 MB of the run. */

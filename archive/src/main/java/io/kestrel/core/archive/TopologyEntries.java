@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps each topology entry below the retention floor on this disk, with its proof in the tree that
  * ends with its segment. A new client sends nothing before it has verified these entries, so they
- * must not depend on an archive. Used on the replica thread, except for {@link #findPage}.
+ * must not depend on an archive. Used on the execution stage, except for {@link #findPage}.
  */
 final class TopologyEntries {
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);

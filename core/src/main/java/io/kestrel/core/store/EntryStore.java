@@ -21,7 +21,7 @@ public interface EntryStore extends EntrySink, MerkleNodeSource {
   /**
    * Continues the ledger at the size of {@code frontier}. Stored entries above it are hidden until
    * they are appended again; a file that then differs counts as damaged. Entries below it that are
-   * not stored become a missing range. Called on the replica thread before the first append, and
+   * not stored become a missing range. Called on the execution stage before the first append, and
    * again when a snapshot is installed.
    */
   void reset(MerkleFrontier frontier);
@@ -31,18 +31,18 @@ public interface EntryStore extends EntrySink, MerkleNodeSource {
   /** Returns the position from which all entries are in memory. Thread-safe. */
   long getFirstRecentPosition();
 
-  /** Hashes all entries, and returns a copy of their frontier. Called on the replica thread. */
+  /** Hashes all entries, and returns a copy of their frontier. Called on the execution stage. */
   MerkleFrontier copyFrontier();
 
   /**
    * Calls {@code callback} with the tree head at the current size: at once, or later if another
-   * thread hashes the entries. Callbacks run on the replica thread, in the order of these calls.
+   * thread hashes the entries. Callbacks run on the execution stage, in the order of these calls.
    */
   default void computeTreeHead(Consumer<TreeHead> callback) {
     callback.accept(copyFrontier().getTreeHead());
   }
 
-  /** Calls {@code onDurable} on the replica thread once all earlier entries are on disk. */
+  /** Calls {@code onDurable} on the execution stage once all earlier entries are on disk. */
   void flush(Runnable onDurable);
 
   /**

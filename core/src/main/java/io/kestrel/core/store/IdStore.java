@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The transfer IDs of all banks: sorted runs over fixed ranges of positions, and tables in memory
  * for the ranges that have no run yet. A <em>local</em> run is stored whole. Of a <em>remote</em>
  * run only the filters are, and peers have the blocks. Damage turns a run into a gap, but its
- * intact parts stay readable until it is replaced. Thread-safe, except that the replica thread
+ * intact parts stay readable until it is replaced. Thread-safe, except that the execution stage
  * appends every executed entry, after the entry store has it.
  */
 public interface IdStore extends EntrySink {
@@ -36,7 +36,7 @@ public interface IdStore extends EntrySink {
 
   /**
    * Continues at {@code ledgerSize}, and durably deletes the runs that end above it. Positions that
-   * this skips become a gap. Called on the replica thread, like {@link EntryStore#reset}.
+   * this skips become a gap. Called on the execution stage, like {@link EntryStore#reset}.
    */
   void reset(long ledgerSize);
 
@@ -149,11 +149,11 @@ public interface IdStore extends EntrySink {
    */
   void suspendIndexing(Collection<IdRun> retainedRuns);
 
-  /** Drops the tables, and builds runs again. Called on the replica thread. */
+  /** Drops the tables, and builds runs again. Called on the execution stage. */
   void resumeIndexing();
 
   /**
-   * Makes the caller's {@code state} durable, then calls {@code onDurable} on the replica thread.
+   * Makes the caller's {@code state} durable, then calls {@code onDurable} on the execution stage.
    */
   void writeState(byte[] state, Runnable onDurable);
 

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The checksummed log of batches and vote state. Records become durable in order. Used on the
- * replica thread, which waits for a write only when the disk is far behind.
+ * ordering stage, which waits for a write only when the disk is far behind.
  */
 public interface WriteAheadLog {
   /** Receives the records of {@link #replay}. */
@@ -39,7 +39,7 @@ public interface WriteAheadLog {
     return false;
   }
 
-  /** Calls {@code onDurable} on the replica thread once all earlier appends are on disk. */
+  /** Calls {@code onDurable} on the ordering stage once all earlier appends are on disk. */
   void sync(Runnable onDurable);
 
   /** Returns the record at {@code address}, or null if it is pruned or damaged. Thread-safe. */

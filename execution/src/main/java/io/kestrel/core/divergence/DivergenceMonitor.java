@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares this replica's derived state with its peers', because a correct program can compute a
- * wrong state. Used on the replica thread. docs/divergence.md gives the argument.
+ * wrong state. Used on the execution stage. docs/divergence.md gives the argument.
  *
  * <ol>
  *   <li>Each voter signs its Merkle root every 2 s, and the hash of each snapshot, for its cluster.

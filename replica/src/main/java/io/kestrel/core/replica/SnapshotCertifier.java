@@ -16,7 +16,7 @@ import java.util.List;
 
 /**
  * Stores a {@link SnapshotCertificate} beside each snapshot, for backups and offline recovery. Used
- * on the replica thread.
+ * on the execution stage.
  */
 final class SnapshotCertifier {
   private final int clusterId;

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 
 /**
  * The memory that one thread reuses while it serves, stores or indexes a backfill. Each collection
- * pauses the replica thread, so a backfill must allocate little beyond its messages.
+ * pauses the execution stage, so a backfill must allocate little beyond its messages.
  */
 final class BulkBuffers {
   /** Covers a response from the own region. The blocks of a larger one are not retained. */

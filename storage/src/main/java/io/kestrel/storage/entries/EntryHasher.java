@@ -20,7 +20,7 @@ final class EntryHasher {
   private final Executor executionStage;
   private final int minTaskEntryCount;
 
-  // Used on the replica thread.
+  // Used on the execution stage.
   private long unscheduledEntryCount;
   private int pendingCallbackCount;
 
@@ -31,7 +31,7 @@ final class EntryHasher {
     minTaskEntryCount = MIN_TASK_BLOCK_COUNT << layout.blockLevel();
   }
 
-  /** Called on the replica thread after it has appended {@code entryCount} entries. */
+  /** Called on the execution stage after it has appended {@code entryCount} entries. */
   void onAppended(int entryCount) {
     unscheduledEntryCount += entryCount;
     if (unscheduledEntryCount >= minTaskEntryCount) {

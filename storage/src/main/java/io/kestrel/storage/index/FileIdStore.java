@@ -61,7 +61,7 @@ public final class FileIdStore implements IdStore, AutoCloseable {
   private final WriteQueue stateQueue;
   private final Executor executionStage;
 
-  /** The position of the next append. Only the replica thread uses it. */
+  /** The position of the next append. Only the execution stage uses it. */
   private long size;
 
   /** Opens the runs of {@code directory}. {@link #reset} precedes any append or look-up. */

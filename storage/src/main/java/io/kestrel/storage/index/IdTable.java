@@ -9,13 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The IDs of consecutive entries within one run's range, in primitive arrays. An append only copies
- * the keys. Look-ups add them to the hash table, so its cache misses are not the replica thread's.
+ * the keys. Look-ups add them to the hash table, so its cache misses are not the execution stage's.
  * Thread-safe.
  */
 final class IdTable implements EntrySink {
   private static final int MIN_ROW_CAPACITY = 16;
 
-  /** How many rows a worker processes before it lets the replica thread take the lock. */
+  /** How many rows a worker processes before it lets the execution stage take the lock. */
   private static final int MAX_ROWS_PER_LOCK = 512;
 
   private final long rangeStart;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The write-ahead log, with group commit: records that arrive during one sync share the next. The
- * replica thread only encodes into memory; checksums and system calls run on the write queue. A
+ * ordering stage only encodes into memory; checksums and system calls run on the write queue. A
  * start erases a torn tail before it appends there, so no stale frame can follow a new one.
  */
 public final class FileLog implements WriteAheadLog, AutoCloseable {
@@ -52,7 +52,7 @@ public final class FileLog implements WriteAheadLog, AutoCloseable {
   /** A file takes no more records from this offset, so that most fit in its allocated size. */
   private final int rotationOffset;
 
-  /** What the replay found. Used on the replica thread. */
+  /** What the replay found. Used on the ordering stage. */
   private List<DamagedRange> newDamage = List.of();
 
   // The remaining fields are guarded by this.

@@ -10,8 +10,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when this replica installs a certified snapshot, and fetches it. Used on the replica
- * thread.
+ * Decides when this replica installs a certified snapshot, and fetches it. Used on the execution
+ * stage.
  *
  * <p>An installation may leave a gap in the ID index, so it is <em>required</em> only while
  * execution stands still: a peer's claim to be ahead, or to have pruned its log, never suffices.

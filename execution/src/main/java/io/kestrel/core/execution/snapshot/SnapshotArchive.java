@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The durable snapshots that this replica serves. The log is kept from the oldest of them, so a
- * peer that installs any of them can continue from the log. Used on the replica thread.
+ * peer that installs any of them can continue from the log. Used on the execution stage.
  */
 public final class SnapshotArchive {
   /** The second one replaces a newest one that turns out to be damaged. */

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches the chunks of one certified snapshot from several peers. Used on the replica thread. */
+/** Fetches the chunks of one certified snapshot from several peers. Used on the execution stage. */
 final class SnapshotDownload {
   private final SnapshotManifest manifest;
   private final PeerSelector peers;

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches a snapshot by a manifest hash that the caller trusts. Used on the replica thread. */
+/** Fetches a snapshot by a manifest hash that the caller trusts. Used on the execution stage. */
 public final class SnapshotFetcher {
   private static final long OFFER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 

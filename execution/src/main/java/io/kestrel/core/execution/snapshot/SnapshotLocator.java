@@ -34,7 +34,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Searches for a certified snapshot that is ahead of this replica. Used on the replica thread.
+ * Searches for a certified snapshot that is ahead of this replica. Used on the execution stage.
  *
  * <ol>
  *   <li>Each round polls a few voters of the own cluster and of one other, in rotation, for offers.

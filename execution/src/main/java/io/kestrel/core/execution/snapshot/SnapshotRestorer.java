@@ -16,7 +16,7 @@ import io.kestrel.protocol.merkle.MerkleFrontier;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Restores a snapshot from the disk or from a download. Used on the replica thread. */
+/** Restores a snapshot from the disk or from a download. Used on the execution stage. */
 public final class SnapshotRestorer {
   private final ReplicaStorage storage;
   private final Ledger ledger;

@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes snapshots. Used on the replica thread, where it only copies state; encoding, hashing and
+ * Takes snapshots. Used on the execution stage, where it only copies state; encoding, hashing and
  * disk access run on workers.
  *
  * <p>A restart does not execute what precedes its snapshot. So a snapshot is written only once the

@@ -81,7 +81,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a replica's state transferable and its history whole: the owner of {@link Topic#SYNC} and
- * {@link Topic#BULK_SYNC}. Used on the replica thread.
+ * {@link Topic#BULK_SYNC}. Used on the execution stage.
  *
  * <ol>
  *   <li>It takes snapshots, serves them, and prunes the log behind them.

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers sync requests. Proofs of configurations and additions are public. Snapshots and entries
- * go only to replicas in the {@link KnownPeers}. Used on the replica thread; disk reads run on
+ * go only to replicas in the {@link KnownPeers}. Used on the execution stage; disk reads run on
  * workers.
  */
 final class SyncServer {
@@ -150,7 +150,7 @@ final class SyncServer {
     }
   }
 
-  /** Reads the state of the replica thread, and returns the part of the work for a worker. */
+  /** Reads the state of the execution stage, and returns the part of the work for a worker. */
   private Supplier<SyncResponse> prepareResponse(PublicKey requester, SyncRequest request) {
     return switch (request) {
       case SyncRequest.GetProofs getProofs -> () -> readProofs(getProofs);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when, and from whom, history is fetched: from the own region's followers first, since a
  * busy leader delays every batch; at the throttle's rate; and only while ordering keeps up. Used on
- * the replica thread.
+ * the execution stage.
  */
 public final class BackfillSources {
   /** Four heartbeats without a cut: the backfill may be what delays the live chains. */

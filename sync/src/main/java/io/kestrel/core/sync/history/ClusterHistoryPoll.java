@@ -9,7 +9,7 @@ import io.kestrel.protocol.membership.Voter;
 /**
  * Finds out whether f + 1 voters of this replica's cluster store the history up to its latest
  * epoch. It asks them only while a client needs the answer, so the first answer is no. Used on the
- * replica thread.
+ * execution stage.
  */
 public final class ClusterHistoryPoll {
   private final int clusterId;

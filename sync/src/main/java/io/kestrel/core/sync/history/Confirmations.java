@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** The voters that have just confirmed that they store a history. Used on the replica thread. */
+/** The voters that have just confirmed that they store a history. Used on the execution stage. */
 public final class Confirmations {
   private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long RENEWAL_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 public record DamagedSegmentSource(EntryStore entries) {
   private static final int MAX_ENTRIES_BYTES = 1 << 20;
 
-  /** Returns the blocking step that answers {@code request}. Called on the replica thread. */
+  /** Returns the blocking step that answers {@code request}. Called on the execution stage. */
   public Supplier<SyncResponse> prepareResponse(SyncRequest.GetEntries request) {
     TreeHead trustedTree = entries.copyFrontier().getTreeHead();
     long start = request.range().start();

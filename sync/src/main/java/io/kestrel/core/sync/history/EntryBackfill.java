@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fetches the entries that the store lacks, because a snapshot skipped them or a segment was
  * damaged. Each response is verified by itself against this replica's own Merkle root and stored at
- * once, so a restart repeats only the requests that were in flight. Used on the replica thread.
+ * once, so a restart repeats only the requests that were in flight. Used on the execution stage.
  */
 public final class EntryBackfill {
   /** One request is in flight per segment. */

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Reads all stored entries in a cycle, so that damage is found while peers still have intact
  * copies. The store turns a failed read into a missing range, which {@link EntryBackfill} fetches.
- * Used on the replica thread; reads run on a worker.
+ * Used on the execution stage; reads run on a worker.
  */
 public final class EntryScrubber {
   /** 1 MiB every 4 s covers 500 GB in 22 days. */

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the manifests and filters of the certified ID runs that cover a gap of the index. Each
- * response is verified against the hash in this replica's own ledger. Used on the replica thread.
+ * response is verified against the hash in this replica's own ledger. Used on the execution stage.
  */
 public final class FilterBackfill {
   private static final int MAX_IN_FLIGHT_COUNT = 8;

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /**
  * Finds out when a replica that has left is no longer needed for its history. Its successors may
- * have skipped entries of which it holds the last copies. Used on the replica thread.
+ * have skipped entries of which it holds the last copies. Used on the execution stage.
  *
  * <p>A cluster stores a history once f + 1 of its current voters confirm it at the same time. A
  * removed member needs that of its own cluster, and a replica of a retired cluster needs it of a

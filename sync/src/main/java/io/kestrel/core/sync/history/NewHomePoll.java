@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds out whether a cluster that a command gives new banks lacks IDs, for which those banks would
  * wait. Only f + 1 voters that report a gap show that, so a silent cluster passes. Used on the
- * replica thread.
+ * execution stage.
  */
 public final class NewHomePoll {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);

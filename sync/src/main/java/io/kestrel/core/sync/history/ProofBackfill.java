@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the configuration proofs that a snapshot skipped or that are damaged, of every cluster
- * that ever existed. Used on the replica thread.
+ * that ever existed. Used on the execution stage.
  */
 public final class ProofBackfill {
   private final Ledger ledger;

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /**
  * Reads the stored configuration proofs: a bounded number at once after a start, and then all
  * slowly in a cycle. The store counts a failed read as damage, which {@link ProofBackfill} repairs.
- * Used on the replica thread; reads run on a worker.
+ * Used on the execution stage; reads run on a worker.
  */
 public final class ProofScrubber {
   /** 256 proofs every 4 s cover a year's 175,000 in 46 minutes. */

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 /**
  * The active clusters as a retired replica knows them. Its ledger ends soon after its own
  * retirement, so a later one counts once f + 1 voters of a remaining cluster have confirmed it.
- * Silence never counts. Used on the replica thread.
+ * Silence never counts. Used on the execution stage.
  */
 public final class RemainingClusters {
   private final Supplier<List<Integer>> trustedClusterIds;

@@ -12,7 +12,7 @@ import java.util.List;
 
 /**
  * Finds out whether f + 1 voters of one of the clusters that a retirement leaves store the history
- * up to the poll's start. Used on the replica thread.
+ * up to the poll's start. Used on the execution stage.
  */
 public final class RetirementPoll {
   private final List<Integer> retiredIds;

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns remote ID runs into local ones, by fetching their partitions. That costs less than building
- * them, and is the only way if their entries are archived. Used on the replica thread.
+ * them, and is the only way if their entries are archived. Used on the execution stage.
  */
 public final class RunBackfill {
   private static final int MAX_IN_FLIGHT_COUNT = 8;

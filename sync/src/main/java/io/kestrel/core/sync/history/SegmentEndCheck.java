@@ -5,7 +5,8 @@ import io.kestrel.core.store.EntryStore;
 
 /**
  * Finds the truncated files of entries after a start, at which the store only lists them. {@link
- * EntryScrubber} needs weeks for a long history. Used on the replica thread; reads run on a worker.
+ * EntryScrubber} needs weeks for a long history. Used on the execution stage; reads run on a
+ * worker.
  */
 public final class SegmentEndCheck {
   /** Other maintenance tasks wait for one step at most. */

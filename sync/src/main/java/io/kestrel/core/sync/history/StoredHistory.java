@@ -14,7 +14,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Answers a peer's {@link HistoryHandover}. A request beyond the durable size is refused and starts
- * a flush, so that its repetition succeeds. Used on the replica thread.
+ * a flush, so that its repetition succeeds. Used on the execution stage.
  */
 public final class StoredHistory {
   /** What this replica has read back from its disk and its region's archive. */

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Indexes the stored entries that the {@link IdStore} lacks, and tells the pool which duplicate
  * checks it can answer. One path serves a restart, a backfill, damage and an upgrade. Used on the
- * replica thread; reads run on workers.
+ * execution stage; reads run on workers.
  */
 public final class HistoryIndexer {
   public static final int MAX_SKIPPED_KEY_COUNT = SkippedIds.MAX_KEY_COUNT;

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Looks up keys in the proved blocks of a remote run. Used on the replica thread. */
+/** Looks up keys in the proved blocks of a remote run. Used on the execution stage. */
 record RunBlockReader(FastestPeerClient peers, Diagnostics diagnostics) {
   /** Makes one attempt. {@code onResult} receives each key's position in {@code run}, or null. */
   void findPositions(

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Collects the signatures of f + 1 voters of the own cluster on the local runs that the ledger has
  * not certified. Every voter of the network would, but each after another delay, so usually one
- * does. Used on the replica thread.
+ * does. Used on the execution stage.
  */
 public final class RunCertifier {
   /** A cut with a command commits later than others, so one command certifies several ranges. */

@@ -17,7 +17,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
- * Has workers write, merge and delete the runs of the {@link IdStore}. Used on the replica thread.
+ * Has workers write, merge and delete the runs of the {@link IdStore}. Used on the execution stage.
  */
 public final class RunMaintenance {
   private static final long MIN_STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);

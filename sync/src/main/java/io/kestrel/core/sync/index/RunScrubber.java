@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /**
  * Reads the certified ID runs in a cycle, so that damage is found while peers still have intact
- * copies. The store turns a failed read into a gap. Used on the replica thread; reads run on a
+ * copies. The store turns a failed read into a gap. Used on the execution stage; reads run on a
  * worker.
  */
 public final class RunScrubber {

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * with its recent minimum: here the time from a cut's timestamp to its execution, which rises when
  * the backfill takes cores, disks or links from ordering. A clock's offset cancels out, and a lying
  * coordinator can only move the rate between its bounds. A {@link PacingLimit} applies too. Used on
- * the replica thread.
+ * the execution stage.
  */
 public final class BackfillThrottle {
   /** Enough to finish while ordering is slow for another reason. */

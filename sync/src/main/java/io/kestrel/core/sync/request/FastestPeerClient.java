@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests for verifiable data. It asks the peer that last answered soonest, and one of
- * another region only if the own region's fail. Used on the replica thread.
+ * another region only if the own region's fail. Used on the execution stage.
  */
 public final class FastestPeerClient {
   private static final long LOCAL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);

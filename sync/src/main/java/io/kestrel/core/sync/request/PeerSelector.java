@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the source of each request of a transfer, and replaces a peer that is slow, silent or
- * lying. Used on the replica thread.
+ * lying. Used on the execution stage.
  *
  * <p>A peer is judged by its {@link DeliveryRate}, so responses that are valid but short or late
  * keep no priority. One that is insufficient and clearly slower than another is excluded for a

@@ -19,8 +19,8 @@ import java.util.function.Supplier;
 
 /**
  * Builds responses on workers and sends them within a bandwidth budget, to the peers in turn. A
- * request beyond its bounds is answered with {@link SyncResponse.Unavailable}. Used on the replica
- * thread.
+ * request beyond its bounds is answered with {@link SyncResponse.Unavailable}. Used on the
+ * execution stage.
  */
 public final class ResponseQueue {
   /** Where a response goes. */

@@ -20,7 +20,7 @@ import java.util.function.LongConsumer;
 
 /**
  * Sends requests and matches their responses, which it decodes and verifies on a worker. Each
- * request has exactly one outcome. Callers bound their requests. Used on the replica thread.
+ * request has exactly one outcome. Callers bound their requests. Used on the execution stage.
  */
 public final class SyncClient {
   private record PendingRequest(PublicKey peer, Cancellable timer, Consumer<byte[]> onResponse) {}

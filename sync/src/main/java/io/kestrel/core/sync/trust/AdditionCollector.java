@@ -26,7 +26,7 @@ import java.util.function.Predicate;
 /**
  * Gives a replica of an added cluster the proofs that an {@link AdditionFollower} needs: for each
  * added cluster, one from every cluster of the topology before it. A region that was down meanwhile
- * trusts only those, and they may all be gone when it returns. Used on the replica thread.
+ * trusts only those, and they may all be gone when it returns. Used on the execution stage.
  *
  * <p>While a proof is missing, each round asks the signing cluster's voters for their signatures,
  * and one voter of every added cluster for the proofs that it holds.

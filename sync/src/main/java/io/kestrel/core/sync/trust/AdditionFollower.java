@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Learns of clusters that were added beyond this replica's ledger, from the proofs of their {@link
  * AdditionCollector}s. A proof counts if f + 1 voters of a trusted cluster have signed it, which is
- * what a snapshot needs too. Used on the replica thread.
+ * what a snapshot needs too. Used on the execution stage.
  */
 public final class AdditionFollower {
   private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);

@@ -8,7 +8,7 @@ import io.kestrel.protocol.runtime.Diagnostics;
 
 /**
  * Reports that this replica's region was added under another cluster ID than its own, which keeps
- * the region pending. Used on the replica thread.
+ * the region pending. Used on the execution stage.
  */
 public final class ClusterIdMonitor {
   private final int ownClusterId;

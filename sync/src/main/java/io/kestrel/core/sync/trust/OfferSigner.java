@@ -29,7 +29,7 @@ public record OfferSigner(
     PublicKey identityKey,
     Ledger ledger,
     EpochKeys epochKeys) {
-  /** Selects the key on the replica thread, and returns the signing step for a worker. */
+  /** Selects the key on the execution stage, and returns the signing step for a worker. */
   public Supplier<SyncResponse> prepareOffer(List<SnapshotManifest> manifests) {
     if (!ledger.getTopology().clusterIds().contains(clusterId)) {
       return SyncResponse.Unavailable::new;

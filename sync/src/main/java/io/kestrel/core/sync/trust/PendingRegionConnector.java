@@ -15,7 +15,7 @@ import java.util.function.Function;
 /**
  * Connects to the unresponsive members of pending regions, which may know no address of a current
  * voter. Their {@code SnapshotLocator} requests configuration proofs from any connected peer. Used
- * on the replica thread.
+ * on the execution stage.
  */
 public final class PendingRegionConnector {
   private static final int INTERVAL_TICK_COUNT = 25;

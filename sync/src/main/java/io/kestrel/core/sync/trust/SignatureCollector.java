@@ -17,7 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Asks a cluster's voters to sign a statement. Used on the replica thread. */
+/** Asks a cluster's voters to sign a statement. Used on the execution stage. */
 public final class SignatureCollector {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the configuration proofs that a pin skips, if a statement of such an epoch must be
- * verified before the backfill can run. Used on the replica thread.
+ * verified before the backfill can run. Used on the execution stage.
  */
 final class SkippedProofFetcher {
   private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
