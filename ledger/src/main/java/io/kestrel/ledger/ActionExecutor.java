@@ -2,61 +2,49 @@ package io.kestrel.ledger;
 
 import io.kestrel.protocol.InvariantViolation;
 import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.transfer.Action;
-import io.kestrel.protocol.transfer.Group;
 import io.kestrel.protocol.transfer.KeyPolicy;
-import io.kestrel.protocol.transfer.ReservationRef;
-import io.kestrel.protocol.transfer.Transfer;
-import java.util.List;
 
-/** Executes every kind of transfer but payments. */
+/** Executes every kind of transfer but payments and groups. */
 final class ActionExecutor {
   private final BankTable banks;
-  private final AccountTable accounts;
   private final TransferRules transferRules;
   private final ReservationRules reservationRules;
-  private final Registry registry;
+  private final EntryChunk chunk;
 
   ActionExecutor(
-      Registry registry, TransferRules transferRules, ReservationRules reservationRules) {
+      Registry registry,
+      TransferRules transferRules,
+      ReservationRules reservationRules,
+      EntryChunk chunk) {
     this.banks = registry.banks;
-    this.accounts = registry.accounts;
     this.transferRules = transferRules;
     this.reservationRules = reservationRules;
-    this.registry = registry;
+    this.chunk = chunk;
   }
 
   /**
-   * Changes the state, and returns the entries from {@code position}, without a request signature.
+   * Changes the state, and writes the transfer's entry, which the caller finishes.
    *
    * @param priorResult unless it is {@link ResultCode#OK}, the transfer fails with it
    */
-  List<TransferEntry> executeTransfer(
-      RequestContext request, Transfer transfer, ResultCode priorResult, long position) {
-    if (transfer.action() instanceof Group group) {
-      return new GroupExecution(registry, transferRules, request, transfer, group)
-          .executeGroup(priorResult, position);
-    }
-    ResultCode result =
-        priorResult == ResultCode.OK ? applyAction(request, transfer, position) : priorResult;
-    return List.of(
-        transferRules.recordOutcome(request, transfer, result, TransferEntry.NO_LEG, position));
+  void executeTransfer(RequestContext request, ResolvedTransfer transfer, ResultCode priorResult) {
+    ResultCode result = priorResult == ResultCode.OK ? applyAction(request, transfer) : priorResult;
+    transferRules.recordOutcome(request, transfer, result, chunk);
   }
 
-  private ResultCode applyAction(RequestContext request, Transfer transfer, long position) {
-    return switch (transfer.action()) {
-      case Action.Cancellation _ -> ResultCode.CANCELLED;
-      case Action.Migration(KeyPolicy keyPolicy) ->
-          migrateBank(banks.getBank(request.bankRow()), keyPolicy, position);
-      case Action.Reservation(long deadlineMillis) ->
-          reservationRules.openReservation(request, transfer, deadlineMillis, position);
-      case Action.Commit(ReservationRef reservation) ->
-          reservationRules.answerReservation(request, transfer, reservation);
-      case Action.Rejection(ReservationRef reservation) ->
-          reservationRules.answerReservation(request, transfer, reservation);
-      case Action.Return action -> admitReturn(request, transfer, action);
-      case Action.Payment _, Action.Expiry _, Action.Leg _, Group _ ->
+  private ResultCode applyAction(RequestContext request, ResolvedTransfer transfer) {
+    return switch (transfer.getKind()) {
+      case CANCELLATION -> ResultCode.CANCELLED;
+      case MIGRATION ->
+          migrateBank(
+              banks.getBank(request.bankRow()),
+              ((Action.Migration) transfer.decodeTransfer().action()).keyPolicy(),
+              chunk.getPosition());
+      case RESERVATION -> reservationRules.openReservation(request, transfer, chunk.getPosition());
+      case COMMIT, REJECTION -> reservationRules.answerReservation(request, transfer);
+      case RETURN -> admitReturn(request, transfer);
+      case PAYMENT, EXPIRY, LEG, GROUP ->
           throw new InvariantViolation(
               "kind=" + transfer.getKind() + " has its own execution path");
     };
@@ -70,16 +58,19 @@ final class ActionExecutor {
     return bank.isMigrated() ? ResultCode.KEY_POLICY_SET : ResultCode.MIGRATED;
   }
 
-  private ResultCode admitReturn(RequestContext request, Transfer transfer, Action.Return action) {
-    int payerRow = accounts.rows.findRow(transfer.payerAccount());
-    int payeeRow = accounts.rows.findRow(transfer.payeeAccount());
-    ResultCode result = transferRules.checkFields(request.bankRow(), payerRow, payeeRow, transfer);
+  private ResultCode admitReturn(RequestContext request, ResolvedTransfer transfer) {
+    ResultCode result = transferRules.checkFields(request.bankRow(), transfer);
     if (result != ResultCode.OK) {
       return result;
     }
-    return transfer.amount() > action.getReturnableAmount()
+    long amount = transfer.getAmount();
+    return amount > ((Action.Return) transfer.decodeTransfer().action()).getReturnableAmount()
         ? ResultCode.RETURN_EXCEEDS_ORIGINAL
         : transferRules.admitAmount(
-            request, payerRow, payeeRow, transfer.amount(), /* isCreditDeferred= */ false);
+            request,
+            transfer.payerRow(),
+            transfer.payeeRow(),
+            amount,
+            /* isCreditDeferred= */ false);
   }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.ledger;
 
+import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.transfer.Group;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The execution of one group. It checks everything before it changes anything: the signers, the
@@ -23,9 +25,9 @@ final class GroupExecution {
   private final LimitTable limits;
   private final TransferRules transferRules;
   private final RequestContext request;
-  private final Transfer transfer;
+  private final ResolvedTransfer transfer;
   private final Group group;
-  private final List<ResolvedLeg> legs = new ArrayList<>();
+  private final List<ResolvedTransfer> legs = new ArrayList<>();
 
   /** The rows of the submitter and of each bank with a valid signature. */
   private final Set<Integer> signerRows = new HashSet<>();
@@ -37,64 +39,53 @@ final class GroupExecution {
 
   private int failedLegIndex = TransferEntry.NO_LEG;
 
-  private record ResolvedLeg(Transfer transfer, int payerRow, int payeeRow) {}
-
   GroupExecution(
       Registry registry,
       TransferRules transferRules,
       RequestContext request,
-      Transfer transfer,
-      Group group) {
+      ResolvedTransfer transfer) {
     this.banks = registry.banks;
     this.accounts = registry.accounts;
     this.limits = registry.limits;
     this.transferRules = transferRules;
     this.request = request;
     this.transfer = transfer;
-    this.group = group;
+    Transfer decoded = transfer.decodeTransfer();
+    this.group = (Group) decoded.action();
     for (int legIndex = 0; legIndex < group.legs().size(); legIndex++) {
-      Transfer leg = group.createLegTransfer(request.bankId(), transfer.id(), legIndex);
+      Transfer leg = group.createLegTransfer(request.bankId(), decoded.id(), legIndex);
       legs.add(
-          new ResolvedLeg(
-              leg,
+          new ResolvedTransfer(
+              leg.toBytes(),
+              0,
               accounts.rows.findRow(leg.payerAccount()),
               accounts.rows.findRow(leg.payeeAccount())));
     }
   }
 
   /**
-   * Returns the group's entry at {@code position}, and then one for each leg, whatever the result.
+   * Adds the group's entry to {@code chunk}, and then one for each leg, whatever the result.
    *
    * @param priorResult unless it is {@link ResultCode#OK}, the group fails with it
    */
-  List<TransferEntry> executeGroup(ResultCode priorResult, long position) {
+  void executeGroup(ResultCode priorResult, @Nullable Encodable signature, EntryChunk chunk) {
     ResultCode result = checkGroup(priorResult);
     boolean isSettled = result == ResultCode.OK;
-    List<TransferEntry> entries = new ArrayList<>(1 + legs.size());
-    entries.add(
-        transferRules.recordOutcome(
-            request,
-            transfer,
-            isSettled ? ResultCode.GROUP_SETTLED : result,
-            failedLegIndex,
-            position));
+    transferRules.recordOutcome(
+        request, transfer, isSettled ? ResultCode.GROUP_SETTLED : result, chunk);
+    chunk.writer.writeShort(failedLegIndex + 1);
+    chunk.finishEntry(signature);
     for (int legIndex = 0; legIndex < legs.size(); legIndex++) {
-      ResolvedLeg leg = legs.get(legIndex);
+      ResolvedTransfer leg = legs.get(legIndex);
       int limitRow = isSettled ? findLimitRow(leg) : RowTable.NO_ROW;
       if (limitRow != RowTable.NO_ROW) {
-        limits.recordPayment(limitRow, leg.transfer().amount(), getLimitTimeMillis(leg));
+        limits.recordPayment(limitRow, leg.getAmount(), getLimitTimeMillis(leg));
       }
       ResultCode legResult =
           isSettled || legIndex == failedLegIndex ? result : ResultCode.GROUP_FAILED;
-      entries.add(
-          transferRules.recordOutcome(
-              getLegContext(leg),
-              leg.transfer(),
-              legResult,
-              TransferEntry.NO_LEG,
-              position + 1 + legIndex));
+      transferRules.recordOutcome(getLegContext(leg), leg, legResult, chunk);
+      chunk.finishEntry(null);
     }
-    return entries;
   }
 
   private ResultCode checkGroup(ResultCode priorResult) {
@@ -103,8 +94,8 @@ final class GroupExecution {
     if (result == ResultCode.OK && request.isAfterDeadline(group.expiryMillis())) {
       return ResultCode.DEADLINE_PASSED;
     }
-    for (Function<ResolvedLeg, ResultCode> check :
-        List.<Function<ResolvedLeg, ResultCode>>of(
+    for (Function<ResolvedTransfer, ResultCode> check :
+        List.<Function<ResolvedTransfer, ResultCode>>of(
             this::checkFields,
             this::addToLimitTotal,
             this::addToNetChanges,
@@ -148,31 +139,29 @@ final class GroupExecution {
     return bank.suspended() ? ResultCode.SIGNER_SUSPENDED : ResultCode.OK;
   }
 
-  private ResultCode checkFields(ResolvedLeg leg) {
-    ResultCode result =
-        transferRules.checkFields(
-            getLegContext(leg).bankRow(), leg.payerRow(), leg.payeeRow(), leg.transfer());
+  private ResultCode checkFields(ResolvedTransfer leg) {
+    ResultCode result = transferRules.checkFields(getLegContext(leg).bankRow(), leg);
     return result == ResultCode.PAYER_ACCOUNT_NOT_OWNED ? ResultCode.MISSING_SIGNATURE : result;
   }
 
   /** Limits apply to the gross debits. */
-  private ResultCode addToLimitTotal(ResolvedLeg leg) {
+  private ResultCode addToLimitTotal(ResolvedTransfer leg) {
     int limitRow = findLimitRow(leg);
     if (limitRow == RowTable.NO_ROW) {
       return ResultCode.OK;
     }
-    long amount = leg.transfer().amount();
+    long amount = leg.getAmount();
     long pendingAmount = limitTotals.getOrDefault(limitRow, 0L);
     limitTotals.put(limitRow, LimitTable.addSaturated(pendingAmount, amount));
     return limits.checkPayment(limitRow, amount, pendingAmount, getLimitTimeMillis(leg));
   }
 
-  private ResultCode addToNetChanges(ResolvedLeg leg) {
+  private ResultCode addToNetChanges(ResolvedTransfer leg) {
     return moveAmount(leg, netChanges, _ -> 0);
   }
 
   /** Precedes the checks of payees' balances, so that an unfunded group reveals none of them. */
-  private ResultCode checkFunds(ResolvedLeg leg) {
+  private ResultCode checkFunds(ResolvedTransfer leg) {
     long netChange = netChanges.getOrDefault(leg.payerRow(), 0L);
     return netChange >= 0 || accounts.canDebit(leg.payerRow(), -netChange)
         ? ResultCode.OK
@@ -180,14 +169,14 @@ final class GroupExecution {
   }
 
   /** A balance may pass its credit limit between two legs, but it must always fit 64 bits. */
-  private ResultCode addToBalances(ResolvedLeg leg) {
+  private ResultCode addToBalances(ResolvedTransfer leg) {
     return moveAmount(leg, balances, accounts::getBalance);
   }
 
   /** Applies {@code leg} to {@code totals}, by account row, unless one would overflow. */
   private static ResultCode moveAmount(
-      ResolvedLeg leg, Map<Integer, Long> totals, IntToLongFunction initialTotal) {
-    long amount = leg.transfer().amount();
+      ResolvedTransfer leg, Map<Integer, Long> totals, IntToLongFunction initialTotal) {
+    long amount = leg.getAmount();
     long payerTotal = totals.computeIfAbsent(leg.payerRow(), initialTotal::applyAsLong);
     long payeeTotal = totals.computeIfAbsent(leg.payeeRow(), initialTotal::applyAsLong);
     if (payerTotal < Long.MIN_VALUE + amount || payeeTotal > Long.MAX_VALUE - amount) {
@@ -198,7 +187,7 @@ final class GroupExecution {
     return ResultCode.OK;
   }
 
-  private ResultCode checkFinalBalance(ResolvedLeg leg) {
+  private ResultCode checkFinalBalance(ResolvedTransfer leg) {
     return getBalance(leg.payeeRow()) > accounts.getMaxBalance(leg.payeeRow())
         ? ResultCode.BALANCE_OVERFLOW
         : ResultCode.OK;
@@ -209,7 +198,7 @@ final class GroupExecution {
   }
 
   /** A leg belongs to the debited bank if that signed, and otherwise to the submitter. */
-  private RequestContext getLegContext(ResolvedLeg leg) {
+  private RequestContext getLegContext(ResolvedTransfer leg) {
     if (leg.payerRow() == RowTable.NO_ROW) {
       return request;
     }
@@ -219,18 +208,18 @@ final class GroupExecution {
         : request;
   }
 
-  private int findLimitRow(ResolvedLeg leg) {
+  private int findLimitRow(ResolvedTransfer leg) {
     return limits.findRow(getDebitedBank(leg).bankId(), accounts.getCurrencyCode(leg.payerRow()));
   }
 
   /** The clocks of the submitter's region must not start a new day for a bank of another region. */
-  private long getLimitTimeMillis(ResolvedLeg leg) {
+  private long getLimitTimeMillis(ResolvedTransfer leg) {
     return getDebitedBank(leg).homeClusterId() == request.origin().clusterId()
         ? request.origin().timestampMillis()
         : request.networkTimeMillis();
   }
 
-  private Bank getDebitedBank(ResolvedLeg leg) {
+  private Bank getDebitedBank(ResolvedTransfer leg) {
     return banks.getBank(accounts.getBankRow(leg.payerRow()));
   }
 }

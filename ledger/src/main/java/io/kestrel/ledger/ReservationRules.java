@@ -2,13 +2,11 @@ package io.kestrel.ledger;
 
 import io.kestrel.protocol.entry.EntryOrigin;
 import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.transfer.Action;
-import io.kestrel.protocol.transfer.CurrencyCodes;
-import io.kestrel.protocol.transfer.ReservationRef;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKind;
+import io.kestrel.protocol.transfer.TransferLayout;
 
 /**
  * Opens and ends reservations. One ends exactly once, because each end removes its row and needs
@@ -30,11 +28,12 @@ final class ReservationRules {
     this.transferRules = transferRules;
   }
 
-  ResultCode openReservation(
-      RequestContext request, Transfer transfer, long deadlineMillis, long position) {
-    int payerRow = accounts.rows.findRow(transfer.payerAccount());
-    int payeeRow = accounts.rows.findRow(transfer.payeeAccount());
-    ResultCode result = transferRules.checkFields(request.bankRow(), payerRow, payeeRow, transfer);
+  ResultCode openReservation(RequestContext request, ResolvedTransfer transfer, long position) {
+    int payerRow = transfer.payerRow();
+    int payeeRow = transfer.payeeRow();
+    long amount = transfer.getAmount();
+    long deadlineMillis = TransferLayout.getDeadlineMillis(transfer.buffer(), transfer.offset());
+    ResultCode result = transferRules.checkFields(request.bankRow(), transfer);
     if (result != ResultCode.OK) {
       return result;
     }
@@ -48,56 +47,56 @@ final class ReservationRules {
       return ResultCode.TOO_MANY_RESERVATIONS;
     }
     // An unfunded reservation fails below, so that it does not reveal the payee's total.
-    if (accounts.canDebit(payerRow, transfer.amount())
-        && !accounts.canHold(payerRow, payeeRow, transfer.amount())) {
+    if (accounts.canDebit(payerRow, amount) && !accounts.canHold(payerRow, payeeRow, amount)) {
       return ResultCode.BALANCE_OVERFLOW;
     }
     result =
         transferRules.admitAmount(
-            request, payerRow, payeeRow, transfer.amount(), /* isCreditDeferred= */ true);
+            request, payerRow, payeeRow, amount, /* isCreditDeferred= */ true);
     if (result != ResultCode.OK) {
       return result;
     }
     long limitDay = limits.getDay(request.bankId(), accounts.getCurrencyCode(payerRow));
-    reservations.addReservation(position, transfer, payerRow, payeeRow, deadlineMillis, limitDay);
+    reservations.addReservation(position, transfer, deadlineMillis, limitDay);
     return ResultCode.RESERVED;
   }
 
   /** Executes a commit or a rejection. If it fails, the reservation stays as it is. */
-  ResultCode answerReservation(RequestContext request, Transfer answer, ReservationRef named) {
-    int row = reservations.rows.findRow(named.position());
-    Reservation reservation = row == RowTable.NO_ROW ? null : reservations.getReservation(row);
+  ResultCode answerReservation(RequestContext request, ResolvedTransfer answer) {
+    int row =
+        reservations.rows.findRow(
+            TransferLayout.getReservationPosition(answer.buffer(), answer.offset()));
     // Other banks do not learn whether a reservation is open.
-    if (reservation == null || reservation.payeeBankId() != request.bankId()) {
-      return reservation != null && reservation.payerBankId() == request.bankId()
+    if (row == RowTable.NO_ROW
+        || accounts.getBankRow(reservations.getPayeeRow(row)) != request.bankRow()) {
+      return row != RowTable.NO_ROW
+              && accounts.getBankRow(reservations.getPayerRow(row)) == request.bankRow()
           ? ResultCode.PAYEE_ACCOUNT_NOT_OWNED
           : ResultCode.RESERVATION_NOT_OPEN;
     }
     boolean isCommit = answer.getKind() == TransferKind.COMMIT;
-    if (!named.equals(reservation.getRef())
-        || answer.payerAccount() != reservation.payerAccount()
-        || answer.payeeAccount() != reservation.payeeAccount()
-        || !answer.currency().equals(reservation.currency())
-        || (!isCommit && answer.amount() != reservation.amount())) {
+    long amount = answer.getAmount();
+    long reservedAmount = reservations.getAmount(row);
+    if (!reservations.isRepeatedBy(row, answer) || (!isCommit && amount != reservedAmount)) {
       return ResultCode.RESERVATION_MISMATCH;
     }
-    if (request.isAfterDeadline(reservation.deadlineMillis())) {
+    if (request.isAfterDeadline(reservations.getDeadlineMillis(row))) {
       return ResultCode.DEADLINE_PASSED;
     }
-    ResultCode result =
-        isCommit ? checkCommit(row, answer.amount(), reservation.amount()) : ResultCode.REJECTED;
+    ResultCode result = isCommit ? checkCommit(row, amount, reservedAmount) : ResultCode.REJECTED;
     if (result.isSuccess()) {
-      endReservation(row, reservation, isCommit ? answer.amount() : 0);
+      endReservation(row, isCommit ? amount : 0);
     }
     return result;
   }
 
-  /** Ends the reservation with the earliest deadline, and returns its entry at {@code position}. */
-  TransferEntry expireReservation(
-      Rules rules, EntryOrigin origin, long networkTimeMillis, long position) {
+  /** Ends the reservation with the earliest deadline, and adds its entry to {@code chunk}. */
+  void expireReservation(
+      Rules rules, EntryOrigin origin, long networkTimeMillis, EntryChunk chunk) {
     Reservation reservation = reservations.getReservation(0);
-    endReservation(0, reservation, 0);
-    int bankId = reservation.payerBankId();
+    int payerRow = reservations.getPayerRow(0);
+    int payeeRow = reservations.getPayeeRow(0);
+    endReservation(0, 0);
     Transfer expiry =
         new Transfer(
                 reservation.id(),
@@ -107,20 +106,20 @@ final class ReservationRules {
                 reservation.currency(),
                 new byte[0])
             .withAction(new Action.Expiry(reservation.getRef()));
-    return transferRules.recordOutcome(
+    transferRules.recordOutcome(
         new RequestContext(
             rules,
             origin,
             networkTimeMillis,
             networkTimeMillis,
-            bankId,
-            banks.rows.findRow(bankId),
+            reservation.payerBankId(),
+            accounts.getBankRow(payerRow),
             /* isLegacy= */ false,
             ResultCode.OK),
-        expiry,
+        new ResolvedTransfer(expiry.toBytes(), 0, payerRow, payeeRow),
         ResultCode.EXPIRED,
-        TransferEntry.NO_LEG,
-        position);
+        chunk);
+    chunk.finishEntry(null);
   }
 
   private ResultCode checkCommit(int row, long amount, long reservedAmount) {
@@ -132,12 +131,13 @@ final class ReservationRules {
         : transferRules.checkStates(reservations.getPayerRow(row), reservations.getPayeeRow(row));
   }
 
-  private void endReservation(int row, Reservation reservation, long paidAmount) {
+  private void endReservation(int row, long paidAmount) {
+    int payerRow = reservations.getPayerRow(row);
     limits.releaseAmount(
-        reservation.payerBankId(),
-        CurrencyCodes.parse(reservation.currency()),
+        banks.getBankId(accounts.getBankRow(payerRow)),
+        accounts.getCurrencyCode(payerRow),
         reservations.getLimitDay(row),
-        reservation.amount() - paidAmount);
+        reservations.getAmount(row) - paidAmount);
     reservations.removeReservation(row);
   }
 }

@@ -1,7 +1,7 @@
 package io.kestrel.ledger;
 
 import io.kestrel.protocol.transfer.CurrencyCodes;
-import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.protocol.transfer.TransferLayout;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -51,18 +51,16 @@ final class ReservationTable {
 
   /** Adds a reservation whose amount counts toward the daily total of {@code limitDay}. */
   void addReservation(
-      long position,
-      Transfer transfer,
-      int payerRow,
-      int payeeRow,
-      long deadlineMillis,
-      long limitDay) {
+      long position, ResolvedTransfer transfer, long deadlineMillis, long limitDay) {
     int row = rows.addRow(position);
     rows.setValue(row, DEADLINE, deadlineMillis);
-    rows.setValue(row, ID_HIGH, transfer.id().getMostSignificantBits());
-    rows.setValue(row, ID_LOW, transfer.id().getLeastSignificantBits());
-    rows.setValue(row, PAYER_AND_PAYEE_ROWS, ((long) payerRow << Integer.SIZE) | payeeRow);
-    rows.setValue(row, AMOUNT, transfer.amount());
+    rows.setValue(row, ID_HIGH, TransferLayout.getIdHigh(transfer.buffer(), transfer.offset()));
+    rows.setValue(row, ID_LOW, TransferLayout.getIdLow(transfer.buffer(), transfer.offset()));
+    rows.setValue(
+        row,
+        PAYER_AND_PAYEE_ROWS,
+        ((long) transfer.payerRow() << Integer.SIZE) | transfer.payeeRow());
+    rows.setValue(row, AMOUNT, transfer.getAmount());
     rows.setValue(row, LIMIT_DAY, limitDay);
     changeBankCount(row, 1);
     siftUp(row);
@@ -121,6 +119,27 @@ final class ReservationTable {
         rows.getValue(row, AMOUNT),
         CurrencyCodes.format(accounts.getCurrencyCode(payerRow)),
         rows.getValue(row, DEADLINE));
+  }
+
+  /**
+   * Returns whether {@code answer} has the reservation's ID, amount held, accounts and currency.
+   */
+  boolean isRepeatedBy(int row, ResolvedTransfer answer) {
+    UUID id = TransferLayout.getReservationId(answer.buffer(), answer.offset());
+    return id.getMostSignificantBits() == rows.getValue(row, ID_HIGH)
+        && id.getLeastSignificantBits() == rows.getValue(row, ID_LOW)
+        && TransferLayout.getReservedAmount(answer.buffer(), answer.offset()) == getAmount(row)
+        && answer.payerRow() == getPayerRow(row)
+        && answer.payeeRow() == getPayeeRow(row)
+        && answer.getCurrencyCode() == accounts.getCurrencyCode(getPayerRow(row));
+  }
+
+  long getAmount(int row) {
+    return rows.getValue(row, AMOUNT);
+  }
+
+  long getDeadlineMillis(int row) {
+    return rows.getValue(row, DEADLINE);
   }
 
   int getPayerRow(int row) {

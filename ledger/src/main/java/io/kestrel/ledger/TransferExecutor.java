@@ -19,8 +19,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Executes transfers and appends their entries. A payment is executed from its bytes, and {@link
- * ActionExecutor} has the other kinds.
+ * Executes transfers and appends their entries. Each is executed from its bytes: a payment here, a
+ * group by {@link GroupExecution}, and the other kinds by {@link ActionExecutor}.
  *
  * <p>Requests execute in chunks, in three passes: look up all accounts, execute and encode, append.
  * The cache misses of a pass then overlap, and the entry store is locked once
@@ -33,7 +33,7 @@ final class TransferExecutor {
   private static final int MAX_CHUNK_SIZE = MIN_CHUNK_SIZE + RequestHeader.MAX_TRANSFER_COUNT;
   private static final int ACCOUNTS_PER_TRANSFER = 2;
 
-  private final EntrySink entries;
+  private final Registry registry;
   private final BankTable banks;
   private final AccountTable accounts;
   private final TransferRules transferRules;
@@ -44,24 +44,20 @@ final class TransferExecutor {
   // The current chunk: the payer and the payee of each entry, and the encoded entries.
   private final long[] accountNumbers = new long[ACCOUNTS_PER_TRANSFER * MAX_CHUNK_SIZE];
   private final int[] accountRows = new int[accountNumbers.length];
-  private final ByteWriter writer = new ByteWriter();
-  private final int[] entryOffsets = new int[MAX_CHUNK_SIZE + 1];
-  private int entryCount;
-
-  /** The position of the next entry. */
-  private long position;
+  private final EntryChunk chunk;
 
   /** The bytes that the entries of the current request's payments start with. */
   private final ByteWriter entryPrefix = new ByteWriter();
 
   TransferExecutor(Registry registry, EntrySink entries) {
-    this.entries = entries;
+    this.chunk = new EntryChunk(entries, MAX_CHUNK_SIZE);
+    this.registry = registry;
     this.banks = registry.banks;
     this.accounts = registry.accounts;
     this.transferRules = new TransferRules(registry);
     this.creditCopies = new CreditCopies(registry);
     this.reservationRules = new ReservationRules(registry, transferRules);
-    this.actions = new ActionExecutor(registry, transferRules, reservationRules);
+    this.actions = new ActionExecutor(registry, transferRules, reservationRules, chunk);
   }
 
   /** Executes {@code requests} from {@code firstPosition}, and returns the next free position. */
@@ -72,7 +68,7 @@ final class TransferExecutor {
       long latestTimeMillis,
       List<MarkedRequest> requests,
       long firstPosition) {
-    position = firstPosition;
+    chunk.setPosition(firstPosition);
     int start = 0;
     while (start < requests.size()) {
       int end = start;
@@ -97,9 +93,9 @@ final class TransferExecutor {
                 marked,
                 rowIndex);
       }
-      appendEntries();
+      chunk.appendEntries();
     }
-    return appendCreditCopies(position);
+    return appendCreditCopies(chunk.getPosition());
   }
 
   boolean hasPendingCredit() {
@@ -108,13 +104,13 @@ final class TransferExecutor {
 
   /** Ends a batch's requests at {@code firstPosition}, and returns the next free position. */
   long appendCreditCopies(long firstPosition) {
-    position = firstPosition;
+    chunk.setPosition(firstPosition);
     while (creditCopies.hasPendingCredit()) {
-      creditCopies.creditNextPayee(position).encodeOutcome(writer);
-      finishEntry(null);
+      creditCopies.creditNextPayee(chunk.getPosition()).encodeOutcome(chunk.writer);
+      chunk.finishEntry(null);
     }
-    appendEntries();
-    return position;
+    chunk.appendEntries();
+    return chunk.getPosition();
   }
 
   /** Checks what applies to all transfers of a request. Its voters have verified the signatures. */
@@ -151,7 +147,7 @@ final class TransferExecutor {
    * and request signature. Returns the next free position.
    */
   long replayTransfer(RequestContext request, TransferEntry recorded, long firstPosition) {
-    position = firstPosition;
+    chunk.setPosition(firstPosition);
     Transfer transfer = recorded.transfer();
     byte[] bytes = transfer.toBytes();
     int duplicateKeyIndex =
@@ -162,18 +158,16 @@ final class TransferExecutor {
     accountRows[1] = accounts.rows.findRow(transfer.payeeAccount());
     executeTransfer(
         request, bytes, 0, 0, duplicateKeyIndex, recorded.uetrLinkIndex(), recorded.request());
-    appendEntries();
-    return position;
+    chunk.appendEntries();
+    return chunk.getPosition();
   }
 
   /** Appends the expiry of the reservation with the earliest deadline, at {@code entryPosition}. */
   void expireReservation(
       Rules rules, EntryOrigin origin, long networkTimeMillis, long entryPosition) {
-    byte[] bytes =
-        reservationRules
-            .expireReservation(rules, origin, networkTimeMillis, entryPosition)
-            .toBytes();
-    entries.append(bytes, 0, bytes.length);
+    chunk.setPosition(entryPosition);
+    reservationRules.expireReservation(rules, origin, networkTimeMillis, chunk);
+    chunk.appendEntries();
   }
 
   /** Adds to {@link #accountNumbers} from {@code firstIndex}, and returns their new count. */
@@ -233,32 +227,40 @@ final class TransferExecutor {
         duplicateKeyIndex == Transfer.NO_KEY
             ? request.result()
             : ResultCode.getDuplicateResult(kind, duplicateKeyIndex);
-    if (kind == TransferKind.PAYMENT) {
-      executePayment(request, buffer, offset, rowIndex, result, signature);
-      if (duplicateKeyIndex == 1 && TransferLayout.hasUetr(buffer, offset)) {
-        writer.writeByte(uetrLinkIndex);
+    int payerRow = kind.hasAccounts() ? accountRows[rowIndex] : RowTable.NO_ROW;
+    int payeeRow = kind.hasAccounts() ? accountRows[rowIndex + 1] : RowTable.NO_ROW;
+    switch (kind) {
+      case GROUP -> {
+        new GroupExecution(
+                registry,
+                transferRules,
+                request,
+                new ResolvedTransfer(buffer, offset, payerRow, payeeRow))
+            .executeGroup(result, signature, chunk);
+        return;
       }
-      finishEntry(signature);
-      return;
+      case PAYMENT ->
+          executePayment(request, buffer, offset, payerRow, payeeRow, result, signature);
+      default ->
+          actions.executeTransfer(
+              request, new ResolvedTransfer(buffer, offset, payerRow, payeeRow), result);
     }
-    long firstPosition = position;
-    for (TransferEntry entry :
-        actions.executeTransfer(
-            request, TransferLayout.readTransfer(buffer, offset), result, position)) {
-      entry.withUetrLinkIndex(uetrLinkIndex).encodeOutcome(writer);
-      finishEntry(position == firstPosition ? signature : null);
+    if (duplicateKeyIndex == 1 && TransferLayout.hasUetr(buffer, offset)) {
+      chunk.writer.writeByte(uetrLinkIndex);
     }
+    chunk.finishEntry(signature);
   }
 
   private void executePayment(
       RequestContext request,
       byte[] buffer,
       int offset,
-      int rowIndex,
+      int payerRow,
+      int payeeRow,
       ResultCode priorResult,
       @Nullable Encodable signature) {
-    int payerRow = accountRows[rowIndex];
-    int payeeRow = accountRows[rowIndex + 1];
+    ByteWriter writer = chunk.writer;
+    long position = chunk.getPosition();
     long amount = TransferLayout.getAmount(buffer, offset);
     ResultCode result = priorResult;
     if (result == ResultCode.OK) {
@@ -305,28 +307,6 @@ final class TransferExecutor {
       case PAYEE_ACCOUNT_FROZEN, PAYEE_ACCOUNT_CLOSED -> ResultCode.UNKNOWN_PAYEE_ACCOUNT;
       default -> result;
     };
-  }
-
-  private void finishEntry(@Nullable Encodable signature) {
-    if (signature == null) {
-      writer.writeByte(RequestSignature.ABSENT);
-    } else {
-      signature.encode(writer);
-    }
-    position++;
-    entryOffsets[++entryCount] = writer.getSize();
-    // The legs of groups can outnumber a chunk's transfers.
-    if (entryCount == MAX_CHUNK_SIZE) {
-      appendEntries();
-    }
-  }
-
-  private void appendEntries() {
-    if (entryCount > 0) {
-      entries.appendAll(writer.getBuffer(), entryOffsets, entryCount);
-    }
-    writer.reset();
-    entryCount = 0;
   }
 
   /** Correct voters certify none of the first three, which confine a cluster to its own banks. */

@@ -1,13 +1,13 @@
 package io.kestrel.ledger;
 
+import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.command.AccountState;
 import io.kestrel.protocol.entry.BalanceChanges;
+import io.kestrel.protocol.entry.EntryLayout;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.entry.TransferLinks;
-import io.kestrel.protocol.transfer.CurrencyCodes;
-import io.kestrel.protocol.transfer.Transfer;
-import io.kestrel.protocol.transfer.TransferKind;
+import io.kestrel.protocol.transfer.TransferLayout;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -54,14 +54,15 @@ final class TransferRules {
   }
 
   /** Does the same for a reservation, a return or a leg, which only a migrated bank may receive. */
-  ResultCode checkFields(int bankRow, int payerRow, int payeeRow, Transfer transfer) {
+  ResultCode checkFields(int bankRow, ResolvedTransfer transfer) {
+    int payeeRow = transfer.payeeRow();
     ResultCode result =
         checkFields(
             bankRow,
-            payerRow,
+            transfer.payerRow(),
             payeeRow,
-            transfer.amount(),
-            CurrencyCodes.parse(transfer.currency()));
+            transfer.getAmount(),
+            transfer.getCurrencyCode());
     return result != ResultCode.OK || banks.getBank(accounts.getBankRow(payeeRow)).isMigrated()
         ? result
         : ResultCode.PAYEE_NOT_MIGRATED;
@@ -144,30 +145,24 @@ final class TransferRules {
   }
 
   /**
-   * Applies the balance changes of {@code result}, links the entry at {@code position}, and returns
-   * it.
+   * Applies the balance changes of {@code result}, links the next entry of {@code chunk}, and
+   * writes it as {@link TransferEntry} does, up to the network time.
    */
-  TransferEntry recordOutcome(
-      RequestContext request,
-      Transfer transfer,
-      ResultCode result,
-      int failedLegIndex,
-      long position) {
-    TransferKind kind = transfer.getKind();
-    int payerRow =
-        kind.hasAccounts() ? accounts.rows.findRow(transfer.payerAccount()) : RowTable.NO_ROW;
-    int payeeRow =
-        kind.hasAccounts() ? accounts.rows.findRow(transfer.payeeAccount()) : RowTable.NO_ROW;
-    accounts.applyChanges(
-        payerRow, payeeRow, BalanceChanges.compute(transfer.toBytes(), 0, result));
-    return new TransferEntry(
-        request.origin(),
-        request.bankId(),
-        transfer,
-        result,
-        linkEntry(request.bankId(), request.bankRow(), payerRow, payeeRow, result, position),
-        null,
-        kind.usesNetworkTime() ? request.networkTimeMillis() : 0,
-        failedLegIndex);
+  void recordOutcome(
+      RequestContext request, ResolvedTransfer transfer, ResultCode result, EntryChunk chunk) {
+    byte[] buffer = transfer.buffer();
+    int offset = transfer.offset();
+    int payerRow = transfer.payerRow();
+    int payeeRow = transfer.payeeRow();
+    accounts.applyChanges(payerRow, payeeRow, BalanceChanges.compute(buffer, offset, result));
+    ByteWriter writer = chunk.writer;
+    EntryLayout.writeTransferPrefix(writer, request.origin(), request.bankId());
+    writer.writeRaw(buffer, offset, TransferLayout.getSize(buffer, offset));
+    result.encode(writer);
+    linkEntry(request.bankId(), request.bankRow(), payerRow, payeeRow, result, chunk.getPosition())
+        .encode(writer);
+    if (transfer.getKind().usesNetworkTime()) {
+      writer.writeVarLong(request.networkTimeMillis());
+    }
   }
 }

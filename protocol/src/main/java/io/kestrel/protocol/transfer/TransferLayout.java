@@ -142,6 +142,17 @@ public final class TransferLayout {
     return new TransferKey(bankId, getIdHigh(buffer, idOffset), getIdLow(buffer, idOffset));
   }
 
+  /** Returns {@link Action.Reservation#deadlineMillis} of a reservation. */
+  public static long getDeadlineMillis(byte[] buffer, int offset) {
+    return BigEndian.getLong(buffer, getActionOffset(buffer, offset));
+  }
+
+  /** Returns {@link ReservationRef#id} of a commit, rejection or expiry. */
+  public static UUID getReservationId(byte[] buffer, int offset) {
+    int idOffset = getActionOffset(buffer, offset) + Long.BYTES;
+    return new UUID(getIdHigh(buffer, idOffset), getIdLow(buffer, idOffset));
+  }
+
   /** Returns {@link ReservationRef#position} of a commit, rejection or expiry. */
   public static long getReservationPosition(byte[] buffer, int offset) {
     return BigEndian.getLong(buffer, getActionOffset(buffer, offset));

@@ -14,14 +14,14 @@ final class SettlementMutations {
         new Mutation(
             "settlement: a commit leaves its reservation open",
             "ledger.ReservationRules",
-            "endReservation(row, reservation, isCommit ? answer.amount() : 0);",
+            "endReservation(row, isCommit ? amount : 0);",
             "",
             SEEDS,
             "ends a reservation that is not open"),
         new Mutation(
             "settlement: a commit ignores the deadline",
             "ledger.ReservationRules",
-            "request.isAfterDeadline(reservation.deadlineMillis())",
+            "request.isAfterDeadline(reservations.getDeadlineMillis(row))",
             "false",
             SEEDS,
             "succeeded, expected a failure"),
