@@ -1,6 +1,8 @@
 package io.kestrel.ledger;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 
@@ -8,6 +10,9 @@ import java.util.TreeSet;
  * A table of {@code long} columns whose column 0 is a unique key. Rows live in copy-on-write pages,
  * so {@link #capture} copies one reference per page, and a page is copied at its first write before
  * that image is released. Operators or execution choose the keys, so banks cannot cause collisions.
+ *
+ * <p>When the last image is released, the copies' content returns to the original pages. The copies
+ * then die young, and a snapshot leaves no garbage in the old generation (journal/flat-memory.md).
  */
 public final class RowTable {
   public static final int NO_ROW = -1;
@@ -35,6 +40,12 @@ public final class RowTable {
 
   /** A page of a later generation than this may be written in place. */
   private int sharedGeneration;
+
+  /** A page of this generation or an earlier one may be in use outside the table and its images. */
+  private int exportedGeneration;
+
+  /** The pages that copies have replaced since the last capture, and that only images use. */
+  private final List<ReplacedPage> replacedPages = new ArrayList<>();
 
   private int rowCount;
 
@@ -99,10 +110,17 @@ public final class RowTable {
   private long[] getWritablePage(int row) {
     int page = row >>> PAGE_SHIFT;
     if (pageGenerations[page] <= sharedGeneration) {
-      pages[page] = pages[page].clone();
-      pageGenerations[page] = generation;
+      copyPage(page);
     }
     return pages[page];
+  }
+
+  private void copyPage(int page) {
+    if (pageGenerations[page] > exportedGeneration) {
+      replacedPages.add(new ReplacedPage(page, pages[page]));
+    }
+    pages[page] = pages[page].clone();
+    pageGenerations[page] = generation;
   }
 
   /** Sets a value, and returns by how much it grew. */
@@ -179,6 +197,7 @@ public final class RowTable {
   }
 
   public TableImage capture() {
+    replacedPages.clear();
     sharedGeneration = generation++;
     imageGenerations.add(sharedGeneration);
     int pageCount = Math.ceilDiv(rowCount, ROWS_PER_PAGE);
@@ -190,6 +209,7 @@ public final class RowTable {
    * no image has turned into a copy.
    */
   RowTable shareRows() {
+    exportedGeneration = generation++;
     RowTable shared = new RowTable(columnCount);
     shared.pages = Arrays.copyOf(pages, Math.ceilDiv(rowCount, ROWS_PER_PAGE));
     shared.rowCount = rowCount;
@@ -200,6 +220,17 @@ public final class RowTable {
   public void release(TableImage image) {
     imageGenerations.remove(image.getGeneration());
     sharedGeneration = imageGenerations.isEmpty() ? 0 : imageGenerations.last();
+    if (imageGenerations.isEmpty()) {
+      replacedPages.forEach(this::reinstatePage);
+      replacedPages.clear();
+    }
+  }
+
+  private void reinstatePage(ReplacedPage replaced) {
+    if (replaced.index * ROWS_PER_PAGE < rowCount) {
+      System.arraycopy(pages[replaced.index], 0, replaced.values, 0, replaced.values.length);
+      pages[replaced.index] = replaced.values;
+    }
   }
 
   /**
@@ -226,6 +257,7 @@ public final class RowTable {
 
   @SuppressWarnings("ReferenceEquality") // Only the same array keeps its generation.
   private void adoptPages(TableImage image) {
+    replacedPages.clear();
     long[][] imagePages = image.copyPageReferences();
     int[] generations = new int[imagePages.length];
     for (int page = 0; page < Math.min(pages.length, imagePages.length); page++) {
@@ -266,4 +298,7 @@ public final class RowTable {
     }
     return slot;
   }
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record ReplacedPage(int index, long[] values) {}
 }
