@@ -43,7 +43,9 @@ final class GroupExecution {
       Registry registry,
       TransferRules transferRules,
       RequestContext request,
-      ResolvedTransfer transfer) {
+      ResolvedTransfer transfer,
+      RowLoader rows,
+      int firstLegEntryIndex) {
     this.banks = registry.banks;
     this.accounts = registry.accounts;
     this.limits = registry.limits;
@@ -58,8 +60,8 @@ final class GroupExecution {
           new ResolvedTransfer(
               leg.toBytes(),
               0,
-              accounts.rows.findRow(leg.payerAccount()),
-              accounts.rows.findRow(leg.payeeAccount())));
+              rows.getPayerRow(firstLegEntryIndex + legIndex),
+              rows.getPayeeRow(firstLegEntryIndex + legIndex)));
     }
   }
 

@@ -78,12 +78,12 @@ public final class RowTable {
     for (int index = 0; index < count; index++) {
       rows[index] = slots[computeFirstSlot(keys[index])] - 1;
     }
-    // A row may span two cache lines, and the caller reads both.
+    // A row may span two cache lines, and the caller reads both. A write reads the generation.
     long bits = 0;
     for (int index = 0; index < count; index++) {
       int row = rows[index];
       if (row != NO_ROW) {
-        bits |= getValue(row, columnCount - 1);
+        bits |= getValue(row, columnCount - 1) | pageGenerations[row >>> PAGE_SHIFT];
         if (getValue(row, KEY) != keys[index]) {
           rows[index] = findRow(keys[index]);
         }

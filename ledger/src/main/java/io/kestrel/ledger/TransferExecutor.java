@@ -22,17 +22,10 @@ import org.jspecify.annotations.Nullable;
  * Executes transfers and appends their entries. Each is executed from its bytes: a payment here, a
  * group by {@link GroupExecution}, and the other kinds by {@link ActionExecutor}.
  *
- * <p>Requests execute in chunks, in three passes: look up all accounts, execute and encode, append.
- * The cache misses of a pass then overlap, and the entry store is locked once
- * (journal/capacity.md).
+ * <p>Requests execute in chunks, in three passes: load the rows, execute and encode, append. The
+ * cache misses of a pass then overlap, and the entry store is locked once (journal/capacity.md).
  */
 final class TransferExecutor {
-  /** A chunk ends with the request that reaches this many transfers. */
-  private static final int MIN_CHUNK_SIZE = 128;
-
-  private static final int MAX_CHUNK_SIZE = MIN_CHUNK_SIZE + RequestHeader.MAX_TRANSFER_COUNT;
-  private static final int ACCOUNTS_PER_TRANSFER = 2;
-
   private final Registry registry;
   private final BankTable banks;
   private final AccountTable accounts;
@@ -41,16 +34,15 @@ final class TransferExecutor {
   private final ActionExecutor actions;
   private final CreditCopies creditCopies;
 
-  // The current chunk: the payer and the payee of each entry, and the encoded entries.
-  private final long[] accountNumbers = new long[ACCOUNTS_PER_TRANSFER * MAX_CHUNK_SIZE];
-  private final int[] accountRows = new int[accountNumbers.length];
+  private final RowLoader rowLoader;
   private final EntryChunk chunk;
 
   /** The bytes that the entries of the current request's payments start with. */
   private final ByteWriter entryPrefix = new ByteWriter();
 
   TransferExecutor(Registry registry, EntrySink entries) {
-    this.chunk = new EntryChunk(entries, MAX_CHUNK_SIZE);
+    this.chunk = new EntryChunk(entries, RowLoader.MAX_CHUNK_SIZE);
+    this.rowLoader = new RowLoader(registry);
     this.registry = registry;
     this.banks = registry.banks;
     this.accounts = registry.accounts;
@@ -71,17 +63,12 @@ final class TransferExecutor {
     chunk.setPosition(firstPosition);
     int start = 0;
     while (start < requests.size()) {
-      int end = start;
-      int accountCount = 0;
-      while (end < requests.size() && accountCount < ACCOUNTS_PER_TRANSFER * MIN_CHUNK_SIZE) {
-        accountCount = collectAccountNumbers(requests.get(end++), accountCount);
-      }
-      accounts.rows.findRows(accountNumbers, accountCount, accountRows);
-      int rowIndex = 0;
+      int end = rowLoader.loadChunk(requests, start, chunk.getPosition());
+      int entryIndex = 0;
       while (start < end) {
         MarkedRequest marked = requests.get(start++);
         Request request = marked.request();
-        rowIndex =
+        entryIndex =
             executeRequest(
                 beginRequest(
                     rules,
@@ -91,7 +78,7 @@ final class TransferExecutor {
                     request.getHeader(),
                     request.getKind(0)),
                 marked,
-                rowIndex);
+                entryIndex);
       }
       chunk.appendEntries();
     }
@@ -148,14 +135,12 @@ final class TransferExecutor {
    */
   long replayTransfer(RequestContext request, TransferEntry recorded, long firstPosition) {
     chunk.setPosition(firstPosition);
-    Transfer transfer = recorded.transfer();
-    byte[] bytes = transfer.toBytes();
+    byte[] bytes = recorded.transfer().toBytes();
     int duplicateKeyIndex =
         TransferLayout.getKeyCount(bytes, 0) > 1
             ? recorded.result().getDuplicateKeyIndex()
             : Transfer.NO_KEY;
-    accountRows[0] = accounts.rows.findRow(transfer.payerAccount());
-    accountRows[1] = accounts.rows.findRow(transfer.payeeAccount());
+    rowLoader.loadTransfer(bytes);
     executeTransfer(
         request, bytes, 0, 0, duplicateKeyIndex, recorded.uetrLinkIndex(), recorded.request());
     chunk.appendEntries();
@@ -170,54 +155,40 @@ final class TransferExecutor {
     chunk.appendEntries();
   }
 
-  /** Adds to {@link #accountNumbers} from {@code firstIndex}, and returns their new count. */
-  private int collectAccountNumbers(MarkedRequest marked, int firstIndex) {
-    Request request = marked.request();
-    byte[] buffer = request.getBuffer();
-    int accountCount = firstIndex;
-    for (int index = 0; index < request.getTransferCount(); index++) {
-      if (!marked.duplicates().get(index)) {
-        int offset = request.getTransferOffset(index);
-        accountNumbers[accountCount++] = TransferLayout.getPayerAccount(buffer, offset);
-        accountNumbers[accountCount++] = TransferLayout.getPayeeAccount(buffer, offset);
-      }
-    }
-    return accountCount;
-  }
-
-  /** Uses {@link #accountRows} from {@code firstRowIndex}, and returns the next unused index. */
-  private int executeRequest(RequestContext context, MarkedRequest marked, int firstRowIndex) {
+  /** Starts at the chunk's {@code firstEntryIndex}, and returns the next request's. */
+  private int executeRequest(RequestContext context, MarkedRequest marked, int firstEntryIndex) {
     Request request = marked.request();
     boolean hasPartialMarks = !marked.partialMarks().isEmpty();
     Encodable signature = target -> RequestSignature.encode(target, marked);
-    int rowIndex = firstRowIndex;
+    int entryIndex = firstEntryIndex;
     for (int index = 0; index < request.getTransferCount(); index++) {
       if (!marked.duplicates().get(index)) {
         executeTransfer(
             context,
             request.getBuffer(),
             request.getTransferOffset(index),
-            rowIndex,
+            entryIndex,
             hasPartialMarks ? marked.getDuplicateKeyIndex(index) : Transfer.NO_KEY,
             hasPartialMarks ? marked.getUetrLinkIndex(index) : 0,
-            rowIndex == firstRowIndex ? signature : null);
-        rowIndex += ACCOUNTS_PER_TRANSFER;
+            entryIndex == firstEntryIndex ? signature : null);
+        entryIndex +=
+            1 + TransferLayout.getLegCount(request.getBuffer(), request.getTransferOffset(index));
       }
     }
-    return rowIndex;
+    return entryIndex;
   }
 
   /**
    * Changes the state, and writes the transfer's entries.
    *
-   * @param rowIndex the index of its payer in {@link #accountRows}
+   * @param entryIndex its index in the chunk of {@link #rowLoader}
    * @param signature the {@link RequestSignature}, if this is the request's first entry
    */
   private void executeTransfer(
       RequestContext request,
       byte[] buffer,
       int offset,
-      int rowIndex,
+      int entryIndex,
       int duplicateKeyIndex,
       int uetrLinkIndex,
       @Nullable Encodable signature) {
@@ -227,15 +198,17 @@ final class TransferExecutor {
         duplicateKeyIndex == Transfer.NO_KEY
             ? request.result()
             : ResultCode.getDuplicateResult(kind, duplicateKeyIndex);
-    int payerRow = kind.hasAccounts() ? accountRows[rowIndex] : RowTable.NO_ROW;
-    int payeeRow = kind.hasAccounts() ? accountRows[rowIndex + 1] : RowTable.NO_ROW;
+    int payerRow = kind.hasAccounts() ? rowLoader.getPayerRow(entryIndex) : RowTable.NO_ROW;
+    int payeeRow = kind.hasAccounts() ? rowLoader.getPayeeRow(entryIndex) : RowTable.NO_ROW;
     switch (kind) {
       case GROUP -> {
         new GroupExecution(
                 registry,
                 transferRules,
                 request,
-                new ResolvedTransfer(buffer, offset, payerRow, payeeRow))
+                new ResolvedTransfer(buffer, offset, payerRow, payeeRow),
+                rowLoader,
+                entryIndex + 1)
             .executeGroup(result, signature, chunk);
         return;
       }

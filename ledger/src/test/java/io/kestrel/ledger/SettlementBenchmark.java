@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.kestrel.protocol.batch.BatchHeader;
+import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.codec.ByteReader;
@@ -47,21 +48,24 @@ class SettlementBenchmark {
   private static final int CUT_MILLIS = 25;
   private static final int TRANSFERS_PER_CUT = 1000;
   private static final int ANSWER_DELAY_CUTS = 14;
-  private static final int ROUND_COUNT = 3;
+  private static final int ROUND_COUNT = 8;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private final LedgerDriver driver = new LedgerDriver(4);
   private final SplittableRandom random = new SplittableRandom(1);
   private final Signature signature = Signature.decode(new ByteReader(new byte[Signature.SIZE]));
 
-  /** In a replica, other threads and programs evict the rows between two cuts. */
-  private final long[] evictionBuffer = new long[(48 << 20) / Long.BYTES];
-
-  private record Cut(BatchHeader header, Payload payload) {}
+  private record Cut(BatchHeader header, Payload payload) {
+    void executeOn(Ledger ledger) {
+      ledger.executeBatch(header, payload, header.timestampMillis(), 0);
+      ledger.finishCut();
+    }
+  }
 
   @ParameterizedTest
   @ValueSource(strings = {"PAYMENT", "RESERVATION", "GROUP"})
   void measureKind(TransferKind kind) {
+    List<Cut> setupCuts = new ArrayList<>();
     for (int firstBankId = 0; firstBankId < BANK_COUNT; firstBankId += 100) {
       List<Operation> operations = new ArrayList<>();
       for (int bankId = firstBankId; bankId < firstBankId + 100; bankId++) {
@@ -70,9 +74,11 @@ class SettlementBenchmark {
             new RegistryOperation.OpenAccounts(
                 bankId, (long) bankId * ACCOUNTS_PER_BANK, ACCOUNTS_PER_BANK, "EUR", 1L << 40));
       }
-      driver.runCommand(Scope.NETWORK, operations.toArray(Operation[]::new));
+      EncodedCommand command =
+          driver.signAsOperators(Scope.NETWORK, operations.toArray(Operation[]::new));
+      setupCuts.add(
+          executeCut(new Payload(List.of(), List.of(command), List.of(), List.of(), null)));
     }
-    byte[] initialState = driver.ledger.captureSnapshot().toBytes();
     List<Cut> cuts = createCuts(kind);
     byte[] finalState = driver.ledger.captureSnapshot().toBytes();
     MessageDigest digest = Sha256.createDigest();
@@ -81,35 +87,29 @@ class SettlementBenchmark {
     System.out.printf(
         "%s digest=%.16s%n", kind, HexFormat.of().formatHex(digest.digest(finalState)));
     for (int round = 0; round < ROUND_COUNT; round++) {
-      for (boolean isCold : List.of(false, true)) {
-        Ledger ledger = new Ledger(driver.genesis, LedgerDriver.SCHEME, (_, _, _) -> {});
-        ledger.restore(ByteReader.decode(initialState, LedgerSnapshot::decode));
-        measureCuts(ledger, cuts, isCold);
-        assertThat(Arrays.equals(ledger.captureSnapshot().toBytes(), finalState)).isTrue();
-      }
+      Ledger ledger = new Ledger(driver.genesis, LedgerDriver.SCHEME, (_, _, _) -> {});
+      // A restored ledger would copy each page at its first write.
+      setupCuts.forEach(cut -> cut.executeOn(ledger));
+      measureCuts(ledger, cuts);
+      assertThat(Arrays.equals(ledger.captureSnapshot().toBytes(), finalState)).isTrue();
     }
   }
 
-  private void measureCuts(Ledger ledger, List<Cut> cuts, boolean isCold) {
+  private void measureCuts(Ledger ledger, List<Cut> cuts) {
     double[] nanosPerEntry = new double[cuts.size()];
     long firstPosition = ledger.getSize();
     long startBytes = THREADS.getCurrentThreadAllocatedBytes();
     for (int index = 0; index < cuts.size(); index++) {
-      for (int offset = 0; isCold && offset < evictionBuffer.length; offset += 8) {
-        evictionBuffer[offset]++;
-      }
       Cut cut = cuts.get(index);
       long position = ledger.getSize();
       long startNanos = THREADS.getCurrentThreadCpuTime();
-      ledger.executeBatch(cut.header, cut.payload, cut.header.timestampMillis(), 0);
-      ledger.finishCut();
+      cut.executeOn(ledger);
       nanosPerEntry[index] =
           (double) (THREADS.getCurrentThreadCpuTime() - startNanos) / (ledger.getSize() - position);
     }
     Arrays.sort(nanosPerEntry);
     System.out.printf(
-        "%s: %.0f ns per entry in the median cut, %d bytes%n",
-        isCold ? "cold" : "warm",
+        "%.0f ns per entry in the median cut, %d bytes%n",
         nanosPerEntry[cuts.size() / 2],
         (THREADS.getCurrentThreadAllocatedBytes() - startBytes)
             / (ledger.getSize() - firstPosition));
@@ -150,14 +150,15 @@ class SettlementBenchmark {
       }
       transfersByBank.forEach(
           (bankId, transfers) -> requests.add(createRequest(bankId, transfers)));
-      Cut cut =
-          new Cut(
-              driver.createHeader(0), new Payload(requests, List.of(), List.of(), List.of(), null));
-      driver.ledger.executeBatch(cut.header, cut.payload, driver.timestampMillis, 0);
-      driver.ledger.finishCut();
-      cuts.add(cut);
+      cuts.add(executeCut(new Payload(requests, List.of(), List.of(), List.of(), null)));
     }
     return cuts;
+  }
+
+  private Cut executeCut(Payload payload) {
+    Cut cut = new Cut(driver.createHeader(0), payload);
+    cut.executeOn(driver.ledger);
+    return cut;
   }
 
   /** Commits 90% of the reservations in a range of positions, and rejects 5%. */

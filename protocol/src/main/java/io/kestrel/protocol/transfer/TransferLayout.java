@@ -27,6 +27,12 @@ public final class TransferLayout {
   private static final int OPTIONAL_FIELDS_OFFSET = 47;
   private static final int UUID_SIZE = 16;
 
+  /** In a group's action, after its size, its expiry and the number of legs. */
+  private static final int FIRST_LEG_OFFSET = 16;
+
+  /** The last of these bytes is the length of the leg's reference, which follows. */
+  private static final int MIN_LEG_SIZE = 28;
+
   private static final int HAS_ALTERNATE_ID = 1;
   private static final int HAS_DETAILS_HASH = 2;
   private static final int HAS_FILE_HASH = 4;
@@ -168,6 +174,17 @@ public final class TransferLayout {
     return getKind(buffer, offset) == TransferKind.GROUP
         ? BigEndian.getInt(buffer, getActionOffset(buffer, offset) + Integer.BYTES + Long.BYTES)
         : 0;
+  }
+
+  /** Writes the payer and the payee account of each leg of a group from {@code firstIndex} on. */
+  public static void copyLegAccounts(byte[] buffer, int offset, long[] accounts, int firstIndex) {
+    int legOffset = getActionOffset(buffer, offset) + FIRST_LEG_OFFSET;
+    int endIndex = firstIndex + 2 * getLegCount(buffer, offset);
+    for (int index = firstIndex; index < endIndex; index += 2) {
+      accounts[index] = BigEndian.getLong(buffer, legOffset);
+      accounts[index + 1] = BigEndian.getLong(buffer, legOffset + Long.BYTES);
+      legOffset += MIN_LEG_SIZE + (buffer[legOffset + MIN_LEG_SIZE - 1] & 0xff);
+    }
   }
 
   /** Returns false if the transfer is a group of {@code bankId} with an invalid co-signature. */
