@@ -38,12 +38,24 @@ final class CertificateAuthority implements AutoCloseable {
     return certificateFile;
   }
 
+  String getListUrl() {
+    return "http://127.0.0.1:" + server.getAddress().getPort() + "/" + LIST_NAME;
+  }
+
+  Path getListFile() {
+    return directory.resolve("public").resolve(LIST_NAME);
+  }
+
   /** Creates a key, and replaces its self-signed certificate by one of this authority. */
   SelfSignedIdentity issueCertificate(String name) throws Exception {
+    return issueCertificate(name, getListUrl());
+  }
+
+  /** Does the same with another distribution point. */
+  SelfSignedIdentity issueCertificate(String name, String listUrl) throws Exception {
     SelfSignedIdentity identity = SelfSignedIdentity.createFiles(directory, name);
     String requestFile = name + ".csr";
     runKeytool(directory, name, List.of("-certreq", "-file", requestFile));
-    String listUrl = "http://127.0.0.1:" + server.getAddress().getPort() + "/" + LIST_NAME;
     runKeytool(
         directory,
         NAME,
@@ -61,12 +73,14 @@ final class CertificateAuthority implements AutoCloseable {
 
   /** Publishes a list with only the certificate of {@code identity}. */
   void revokeCertificate(SelfSignedIdentity identity) throws Exception {
-    try (InputStream input = Files.newInputStream(identity.certificateFile())) {
-      X509Certificate certificate =
-          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
-      String serialNumber = certificate.getSerialNumber().toString();
-      runKeytool(
-          directory, NAME, List.of("-gencrl", "-id", serialNumber, "-file", "public/" + LIST_NAME));
+    String serialNumber = readCertificate(identity.certificateFile()).getSerialNumber().toString();
+    runKeytool(
+        directory, NAME, List.of("-gencrl", "-id", serialNumber, "-file", "public/" + LIST_NAME));
+  }
+
+  static X509Certificate readCertificate(Path file) throws Exception {
+    try (InputStream input = Files.newInputStream(file)) {
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
     }
   }
 

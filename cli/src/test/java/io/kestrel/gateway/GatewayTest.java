@@ -29,6 +29,7 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -59,6 +60,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -236,6 +239,67 @@ class GatewayTest extends GatewayTestBase {
         assertThatThrownBy(() -> sendHttps(context, request)).isInstanceOf(IOException.class);
       }
     }
+  }
+
+  @Test
+  void rejectsARevokedCertificateInAResumedSessionAndOnAnOpenConnection() throws Exception {
+    Path files = Files.createDirectory(directory.resolve("resumption"));
+    SelfSignedIdentity identity = SelfSignedIdentity.createFiles(files, "server");
+    try (CertificateAuthority authority = new CertificateAuthority(files)) {
+      SelfSignedIdentity caller = authority.issueCertificate("caller");
+      List<String> options =
+          List.of(
+              "--tls-certificate=" + identity.certificateFile(),
+              "--tls-key=" + identity.keyFile(),
+              "--tls-client-ca=" + authority.getCertificateFile());
+      SslContextBuilder builder =
+          createTlsClient(identity)
+              .keyManager(caller.certificateFile().toFile(), caller.keyFile().toFile());
+      SSLContext resumingContext = buildTlsContext(builder);
+      try (GatewayProcess server = new GatewayProcess(network.getProfileFile(3), options);
+          HttpClient connected =
+              HttpClient.newBuilder().sslContext(buildTlsContext(builder)).build()) {
+        HttpRequest request = server.createRequest("/openapi.json").build();
+        assertThat(isServed(connected, request)).isTrue();
+        assertThat(isServedOnNewConnection(resumingContext, request)).isTrue();
+        authority.revokeCertificate(caller);
+
+        // The calls keep the connection open, and renew the session's ticket.
+        assertThat(
+                Polling.waitUntil(
+                    () -> {
+                      isServed(connected, request);
+                      isServedOnNewConnection(resumingContext, request);
+                      return !isServedOnNewConnection(buildTlsContext(builder), request);
+                    },
+                    Duration.ofMinutes(2)))
+            .isTrue();
+
+        assertThat(isServedOnNewConnection(resumingContext, request)).as("resumed").isFalse();
+        assertThat(isServed(connected, request)).as("open connection").isFalse();
+      }
+    }
+  }
+
+  private static SSLContext buildTlsContext(SslContextBuilder builder) {
+    try {
+      return ((JdkSslContext) builder.build()).context();
+    } catch (SSLException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static boolean isServedOnNewConnection(SSLContext context, HttpRequest request) {
+    try (HttpClient client = HttpClient.newBuilder().sslContext(context).build()) {
+      return isServed(client, request);
+    }
+  }
+
+  private static boolean isServed(HttpClient client, HttpRequest request) {
+    return client
+        .sendAsync(request, BodyHandlers.discarding())
+        .handle((_, failure) -> failure == null)
+        .join();
   }
 
   @ParameterizedTest

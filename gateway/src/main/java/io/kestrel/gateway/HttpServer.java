@@ -3,7 +3,9 @@ package io.kestrel.gateway;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -57,6 +59,8 @@ final class HttpServer implements AutoCloseable {
   /** Jetty has only an idle timeout, which a caller that sends single bytes never reaches. */
   private final Map<EndPoint, Long> deadlineNanosByConnection = new ConcurrentHashMap<>();
 
+  private volatile @Nullable ClientCertificateCheck clientCheck;
+
   /**
    * @param requestTimeout for the next request's headers, and again for its body
    * @param responseTimeout from the end of a request to the end of its response
@@ -72,8 +76,10 @@ final class HttpServer implements AutoCloseable {
   /** Starts listening on {@code address}, with plain HTTP if {@code tls} is null. */
   void startListening(InetSocketAddress address, TlsOptions.@Nullable Settings tls)
       throws IOException {
+    clientCheck = tls == null ? null : tls.clientCheck();
     ServerConnector connector = createConnector(tls);
-    connector.setHost(address.getHostString());
+    // A second look-up of the name could give an address that the caller has not checked.
+    connector.setHost(address.getAddress().getHostAddress());
     connector.setPort(address.getPort());
     connector.setAcceptQueueSize(MAX_CONNECTION_COUNT);
     connector.setIdleTimeout(0);
@@ -124,7 +130,7 @@ final class HttpServer implements AutoCloseable {
     if (tls != null) {
       SslContextFactory.Server contextFactory = new SslContextFactory.Server();
       contextFactory.setSslContext(tls.context());
-      contextFactory.setNeedClientAuth(tls.requiresClientCertificate());
+      contextFactory.setNeedClientAuth(tls.clientCheck() != null);
       SslConnectionFactory factory = new SslConnectionFactory(contextFactory, "http/1.1");
       factory.setEnsureSecureRequestCustomizer(false);
       connector.addFirstConnectionFactory(factory);
@@ -151,6 +157,7 @@ final class HttpServer implements AutoCloseable {
     EndPoint connection = stream instanceof EndPoint.Wrapper tls ? tls.unwrap() : stream;
     setDeadline(connection, requestTimeout);
     try {
+      requireValidCertificate(stream);
       handler.handleExchange(
           new HttpExchange(request, response, () -> setDeadline(connection, responseTimeout)));
       setDeadline(connection, requestTimeout);
@@ -161,6 +168,20 @@ final class HttpServer implements AutoCloseable {
       }
       connection.close();
       callback.failed(new Request.Handler.AbortException(exception));
+    }
+  }
+
+  private void requireValidCertificate(EndPoint stream) throws IOException {
+    ClientCertificateCheck check = clientCheck;
+    if (check == null) {
+      return;
+    }
+    try {
+      check.checkChain(List.of(stream.getSslSessionData().peerCertificates()));
+    } catch (GeneralSecurityException exception) {
+      System.getLogger(HttpServer.class.getName())
+          .log(System.Logger.Level.WARNING, "rejected a client certificate", exception);
+      throw new IOException(exception);
     }
   }
 
@@ -191,5 +212,9 @@ final class HttpServer implements AutoCloseable {
         .completeOnTimeout(null, DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
         .join();
     LifeCycle.stop(server);
+    ClientCertificateCheck check = clientCheck;
+    if (check != null) {
+      check.close();
+    }
   }
 }

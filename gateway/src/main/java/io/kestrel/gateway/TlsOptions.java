@@ -1,9 +1,6 @@
 package io.kestrel.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.security.cert.PKIXRevocationChecker.Option.NO_FALLBACK;
-import static java.security.cert.PKIXRevocationChecker.Option.PREFER_CRLS;
-import static java.security.cert.PKIXRevocationChecker.Option.SOFT_FAIL;
 
 import io.kestrel.support.InputException;
 import io.netty.handler.ssl.JdkSslContext;
@@ -18,21 +15,13 @@ import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
-import java.security.cert.CertPathValidator;
 import java.security.cert.CertificateException;
-import java.security.cert.PKIXBuilderParameters;
-import java.security.cert.PKIXRevocationChecker;
-import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.RSAKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.EnumSet;
-import java.util.stream.Collectors;
-import javax.net.ssl.CertPathTrustManagerParameters;
+import java.util.List;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.bouncycastle.util.encoders.DecoderException;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
@@ -41,12 +30,10 @@ import picocli.CommandLine.Option;
 
 /** The options that make the gateway serve HTTPS. */
 final class TlsOptions {
-  record Settings(SSLContext context, boolean requiresClientCertificate) {}
+  /** {@code clientCheck} is null unless callers need a certificate. */
+  record Settings(SSLContext context, @Nullable ClientCertificateCheck clientCheck) {}
 
-  /** A resumed session skips the check of its certificate. */
-  private static final Duration SESSION_TIMEOUT = Duration.ofMinutes(5);
-
-  private static final String LIST_TIMEOUT_SECONDS = "2";
+  private static final Duration LIST_REFRESH_INTERVAL = Duration.ofSeconds(30);
 
   @Option(
       names = "--tls-certificate",
@@ -74,12 +61,14 @@ final class TlsOptions {
       X509Certificate[] chain = PemFiles.readCertificates(certificateFile);
       SslContextBuilder builder =
           SslContextBuilder.forServer(readMatchingKey(chain[0].getPublicKey()), chain)
-              .sslProvider(SslProvider.JDK)
-              .sessionTimeout(SESSION_TIMEOUT.toSeconds());
+              .sslProvider(SslProvider.JDK);
+      ClientCertificateCheck clientCheck = null;
       if (clientAuthorityFile != null) {
-        builder.trustManager(createTrustManagers(clientAuthorityFile));
+        X509Certificate[] authorities = PemFiles.readCertificates(clientAuthorityFile);
+        builder.trustManager(authorities);
+        clientCheck = new ClientCertificateCheck(List.of(authorities), LIST_REFRESH_INTERVAL);
       }
-      return new Settings(((JdkSslContext) builder.build()).context(), clientAuthorityFile != null);
+      return new Settings(((JdkSslContext) builder.build()).context(), clientCheck);
     } catch (IllegalArgumentException
         | DecoderException
         | IOException
@@ -89,30 +78,6 @@ final class TlsOptions {
               .formatted(exception.getMessage()),
           exception);
     }
-  }
-
-  /**
-   * Checks each certificate against the revocation list that it names. An unreachable list rejects
-   * nobody, since its server would otherwise stop all payments, and calls also need the token.
-   */
-  private static TrustManagerFactory createTrustManagers(File authorityFile)
-      throws GeneralSecurityException {
-    // The handshake waits for the download, by default for 15 s.
-    System.getProperties().putIfAbsent("com.sun.security.crl.timeout", LIST_TIMEOUT_SECONDS);
-    System.getProperties().putIfAbsent("com.sun.security.crl.readtimeout", LIST_TIMEOUT_SECONDS);
-    PKIXRevocationChecker checker =
-        (PKIXRevocationChecker) CertPathValidator.getInstance("PKIX").getRevocationChecker();
-    checker.setOptions(EnumSet.of(PREFER_CRLS, NO_FALLBACK, SOFT_FAIL));
-    PKIXBuilderParameters parameters =
-        new PKIXBuilderParameters(
-            Arrays.stream(PemFiles.readCertificates(authorityFile))
-                .map(authority -> new TrustAnchor(authority, null))
-                .collect(Collectors.toSet()),
-            null);
-    parameters.addCertPathChecker(checker);
-    TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
-    factory.init(new CertPathTrustManagerParameters(parameters));
-    return factory;
   }
 
   /** With another key the server would start, and fail every handshake. */
