@@ -314,6 +314,8 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [One bank's large requests of returns replaced correct leaders](bugs/returns-replace-leader.md)
 - [A reused `TxId` blocked the payee's match and return](bugs/reused-txid-blocks-payee.md)
 - [The gateway accepted a revoked client certificate](bugs/revoked-client-certificate-accepted.md)
+- [A revoked client certificate stayed usable by TLS resumption](bugs/revoked-certificate-resumes.md)
+- [A killed export blocked its retry, and an unresolved name ended a service's restarts](bugs/restart-blocked-in-container.md)
 - [A gateway signed groups with a revoked key](bugs/revoked-key-signs-group.md)
 - [The workload runner dated a kill 2.8 s early](bugs/runner-dates-fault-early.md)
 - [A second recovery could not continue a state from before the first](bugs/second-recovery-ignores-later-entries.md)

@@ -2,18 +2,15 @@ package io.kestrel.auditor;
 
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.ProgressBar;
-import io.kestrel.protocol.file.PrivateFiles;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.server.export.LedgerCsvWriter;
 import io.kestrel.storage.FileStorage;
+import io.kestrel.support.PartialFile;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -52,22 +49,16 @@ final class ExportCommand implements Callable<Integer> {
       throw new FileAlreadyExistsException(outputFile.toString());
     }
     // A truncated export would pass for a shorter ledger, so only a whole one gets the name.
-    Path partialFile =
-        outputFile.resolveSibling(
-            outputFile.getFileName() + "." + ProcessHandle.current().pid() + ".partial");
-    OutputStream file = PrivateFiles.openOutputStream(partialFile, StandardOpenOption.CREATE_NEW);
-    partialFile.toFile().deleteOnExit();
     long entryCount;
-    try (file;
-        FileChannel channel = FileChannel.open(partialFile);
+    try (PartialFile partialFile = new PartialFile(outputFile);
         ProgressBar progress = output.startProgressBar("export")) {
-      LedgerCsvWriter csv = new LedgerCsvWriter(genesis, file, /* hasCommandColumns= */ true);
+      partialFile.getPath().toFile().deleteOnExit();
+      LedgerCsvWriter csv =
+          new LedgerCsvWriter(
+              genesis, partialFile.openOutputStream(), /* hasCommandColumns= */ true);
       entryCount = writeRows(genesis, csv, progress);
       csv.flush();
-      channel.force(true);
-      Files.move(partialFile, outputFile);
-    } finally {
-      Files.deleteIfExists(partialFile);
+      partialFile.publishAs(outputFile);
     }
     output.print(
         new Result(outputFile, entryCount),

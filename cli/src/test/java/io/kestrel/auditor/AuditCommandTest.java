@@ -7,6 +7,7 @@ import io.kestrel.cli.CommandResult;
 import io.kestrel.protocol.merkle.TreeHead;
 import io.kestrel.storage.disk.Frames;
 import io.kestrel.support.GenesisFile;
+import io.kestrel.support.PartialFile;
 import io.kestrel.testkit.simulator.Simulation;
 import io.kestrel.testkit.simulator.SimulationSettings;
 import java.io.IOException;
@@ -163,6 +164,24 @@ class AuditCommandTest {
 
     assertThat(Files.getPosixFilePermissions(csv))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  @Test
+  void exportDeletesThePartialFileOfAKilledRunButNotOfARunningOne() throws IOException {
+    sample.writeFiles(directory);
+    Path csv = directory.resolve("ledger.csv");
+    try (PartialFile running = new PartialFile(csv)) {
+      running.openOutputStream().write(1);
+      Path abandonedFile = Files.writeString(directory.resolve("ledger.csv.0000abcd.partial"), "x");
+      // Release 0.5.0 named the file by its process ID, which repeats in a container.
+      Files.writeString(Path.of(csv + "." + ProcessHandle.current().pid() + ".partial"), "x");
+
+      assertThat(runOnLedger("ledger", "export", "--output", csv).exitCode()).isZero();
+
+      assertThat(csv).isNotEmptyFile();
+      assertThat(abandonedFile).doesNotExist();
+      assertThat(running.getPath()).exists();
+    }
   }
 
   @Test

@@ -4,15 +4,14 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.kestrel.client.BankClient;
 import io.kestrel.command.AddressConverter;
-import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.profile.ConnectionOptions;
 import io.kestrel.command.profile.ProfileConnection;
 import io.kestrel.paymentfiles.migration.BankMigrateCommand;
 import io.kestrel.protocol.membership.HostPort;
 import io.kestrel.support.InputException;
+import io.kestrel.support.ListenAddress;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -68,8 +67,7 @@ public final class GatewayCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    HostPort hostPort = HostPort.parse(listenAddress);
-    InetSocketAddress address = new InetSocketAddress(hostPort.host(), hostPort.port());
+    ListenAddress address = ListenAddress.resolveHost("--listen", HostPort.parse(listenAddress));
     requireEncryption(address);
     try (ProfileConnection connection = connectionOptions.openConnection()) {
       BankClient bank = connection.getBank();
@@ -87,12 +85,8 @@ public final class GatewayCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  /** An address that does not resolve fails later, with the exit code of a passing fault. */
-  private void requireEncryption(InetSocketAddress address) {
-    if (tlsOptions == null
-        && !isBehindProxy
-        && !address.isUnresolved()
-        && !address.getAddress().isLoopbackAddress()) {
+  private void requireEncryption(ListenAddress address) {
+    if (tlsOptions == null && !isBehindProxy && !address.isLoopback()) {
       throw new InputException(
           "--listen=%s is not loopback, so the token would travel unencrypted; pass --tls-certificate and --tls-key, or --behind-proxy if a proxy provides TLS"
               .formatted(listenAddress));
@@ -115,18 +109,12 @@ public final class GatewayCommand implements Callable<Integer> {
         connection.getProfile().readSigner());
   }
 
-  private void startListening(Gateway gateway, InetSocketAddress address) {
-    try {
-      gateway.startListening(address, tlsOptions == null ? null : tlsOptions.readSettings());
-    } catch (IOException exception) {
-      throw new CommandFailure(
-          "cannot listen on %s: %s; choose another address with --listen"
-              .formatted(
-                  listenAddress,
-                  address.isUnresolved()
-                      ? "unknown host"
-                      : requireNonNullElse(exception.getCause(), exception).getMessage()),
-          exception);
-    }
+  private void startListening(Gateway gateway, ListenAddress address) throws IOException {
+    TlsOptions.Settings tls = tlsOptions == null ? null : tlsOptions.readSettings();
+    address.bindSocket(
+        socketAddress -> {
+          gateway.startListening(socketAddress, tls);
+          return gateway;
+        });
   }
 }

@@ -15,15 +15,14 @@ import io.kestrel.protocol.membership.HostPort;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.membership.Voter;
 import io.kestrel.support.InputException;
+import io.kestrel.support.ListenAddress;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.SocketException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -160,18 +159,19 @@ public final class BootstrapCommand implements Callable<Integer> {
   private void startForwarder(String publicAddress, Supplier<List<String>> targets)
       throws IOException {
     HostPort hostPort = HostPort.parse(publicAddress);
-    InetSocketAddress address =
-        new InetSocketAddress(
-            Objects.requireNonNullElse(listenHost, hostPort.host()), hostPort.port());
+    ListenAddress address =
+        listenHost == null
+            ? ListenAddress.resolveHost("address", hostPort)
+            : ListenAddress.resolveHost("--listen-host", new HostPort(listenHost, hostPort.port()));
     try {
-      if (!forwarders.containsKey(address)) {
-        forwarders.put(address, new TcpForwarder(address, targets));
+      if (!forwarders.containsKey(address.socketAddress())) {
+        forwarders.put(
+            address.socketAddress(),
+            address.bindSocket(socketAddress -> new TcpForwarder(socketAddress, targets)));
       }
-    } catch (SocketException exception) {
-      throw new InputException(
-          "cannot listen on address=%s (%s); pass --region and --listen-host for this machine"
-              .formatted(address, exception.getMessage()),
-          exception);
+    } catch (IOException exception) {
+      throw new IOException(
+          exception.getMessage() + ", with --region and --listen-host", exception);
     }
   }
 }

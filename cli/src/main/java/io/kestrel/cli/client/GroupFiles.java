@@ -6,9 +6,9 @@ import io.kestrel.client.ConflictingSignaturesException;
 import io.kestrel.client.GroupProposal;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.SigningContext;
-import io.kestrel.protocol.file.AtomicFiles;
 import io.kestrel.protocol.file.PrivateFiles;
 import io.kestrel.support.InputException;
+import io.kestrel.support.PartialFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -16,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.Predicate;
 
 /** Reads and writes the files in which banks pass a {@link GroupProposal} to each other. */
@@ -73,8 +72,6 @@ final class GroupFiles {
 
   /** Replaces {@code file} atomically, so that an interruption loses no earlier signature. */
   static void replaceFile(Path file, GroupProposal proposal) throws IOException {
-    Path temporaryFile = file.resolveSibling(file.getFileName() + "." + UUID.randomUUID() + ".tmp");
-    createFile(temporaryFile, proposal);
-    AtomicFiles.replaceFile(temporaryFile, file);
+    PartialFile.replaceContent(file, proposal.toBytes());
   }
 }

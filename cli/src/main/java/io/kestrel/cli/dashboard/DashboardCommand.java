@@ -10,9 +10,8 @@ import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.HostPort;
 import io.kestrel.support.GenesisFile;
 import io.kestrel.support.InputException;
+import io.kestrel.support.ListenAddress;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.SocketException;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
@@ -65,24 +64,16 @@ public final class DashboardCommand implements Callable<Integer> {
 
   private Dashboard startDashboard(ClientProfile profile, RegionSessions sessions)
       throws IOException {
-    HostPort address = HostPort.parse(listenAddress);
-    InetSocketAddress socketAddress = new InetSocketAddress(address.host(), address.port());
-    if (!isBehindProxy
-        && !socketAddress.isUnresolved()
-        && !socketAddress.getAddress().isLoopbackAddress()) {
+    ListenAddress address = ListenAddress.resolveHost("--listen", HostPort.parse(listenAddress));
+    if (!isBehindProxy && !address.isLoopback()) {
       throw new InputException(
           "--listen=%s is not loopback, and the dashboard has no TLS and no login; pass --behind-proxy if a proxy provides both"
-              .formatted(address));
+              .formatted(address.hostPort()));
     }
     Genesis genesis = GenesisFile.read(profile.genesisFile());
-    try {
-      return new Dashboard(
-          socketAddress, genesis, profile.region(), sessions::getOperator, isBehindProxy);
-    } catch (SocketException exception) {
-      throw new InputException(
-          "cannot listen on --listen=%s (%s); choose a free port on an address of this machine"
-              .formatted(address, exception.getMessage()),
-          exception);
-    }
+    return address.bindSocket(
+        socketAddress ->
+            new Dashboard(
+                socketAddress, genesis, profile.region(), sessions::getOperator, isBehindProxy));
   }
 }

@@ -1,9 +1,10 @@
 package io.kestrel.command.profile;
 
 import io.kestrel.protocol.crypto.Hash;
-import io.kestrel.protocol.file.AtomicFiles;
 import io.kestrel.support.GenesisFile;
+import io.kestrel.support.PartialFile;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -13,9 +14,7 @@ import java.nio.file.Path;
  */
 public record KeyPolicyFile(ClientProfile profile) {
   public void recordChoice(Hash networkId) throws IOException {
-    Path file = getPath();
-    Path temporary = Path.of(file + "." + ProcessHandle.current().pid() + ".tmp");
-    AtomicFiles.replaceFile(Files.writeString(temporary, networkId + "\n"), file);
+    PartialFile.replaceContent(getPath(), (networkId + "\n").getBytes(StandardCharsets.UTF_8));
   }
 
   /** Returns whether the choice is of a network that a recovery has ended. */
