@@ -247,6 +247,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The resend of a committed reservation was rejected](bugs/settled-reservation-rejected.md)
 - [The manual's rule credited a reservation twice](bugs/matched-reservation-credited-twice.md)
 - [Two overlapping calls of one return were held through an outage](bugs/overlapping-returns-held-in-outage.md)
+- [After a bank's move, an idle client's first payment was refused](bugs/idle-client-refused-after-move.md)
 - [A hung former bucket slowed the change of store](bugs/hung-bucket-slows-change.md)
 - [An archive that hung could not be replaced](bugs/hung-store-blocks-change.md)
 - [No scrub found damage in an ID run](bugs/id-runs-not-scrubbed.md)

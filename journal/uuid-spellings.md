@@ -39,6 +39,11 @@ Below, U is the UUID, T(d) and T(D) are the keys of its digits as a `TxId` in lo
 | `bank migrate` links the old payments. | Impossible: an entry has only the hash. |
 | `BankClient.submit` looks the spellings up too. | Rejected by argument. Every transfer of every bank would wait for a read of two more keys. The client cannot tell whether its bank has ever used a `TxId`. |
 
+## With the data of 0.5.0
+
+The real 0.5.0 made 11 payments and one reservation in a sandbox, among them one UUID in three spellings with three amounts. After the upgrade, seven submissions in other spellings, a look-up and a cancellation each gave the earlier entry. All 12 identical resends had their own positions, and none was a conflict.
+The command line of 0.5.0 then found new payments by the other spelling too.
+
 ## Cost
 
 A look-up before each payment with a UUID, except through `BankClient.submit`. A current read would double a gateway's latency, so only a process's first one is current. Later ones ask f + 1 voters of the home, and concurrent calls share them.

@@ -98,6 +98,26 @@ class BankMoveTest {
   }
 
   @Test
+  void idleClientWaitsForItsFirstHandshakesWithTheNewHome() {
+    BankClient bank = openBank(FIRST_HOME);
+    assertSavedAt(FIRST_HOME, banks.submitThrough(bank, banks.createTransfer(BANK)));
+    moveBank(2);
+    simulation.runFor(Duration.ofSeconds(20));
+    Set<Host> replicaHosts = listReplicaHosts();
+    String newHome = simulation.getRegions().get(2);
+    Cancellable slowHandshakes =
+        simulation
+            .getLinks()
+            .cutLinks((from, to) -> !replicaHosts.contains(from) && to.region().equals(newHome));
+
+    CompletableFuture<Outcome> outcome = banks.submitThrough(bank, banks.createTransfer(BANK));
+    simulation.runFor(Duration.ofSeconds(5));
+    slowHandshakes.cancel();
+
+    assertSavedAt(2, outcome);
+  }
+
+  @Test
   void refusesTemporarilyUntilTheNewHomeHasExecutedTheMove() {
     awaitReceipt(banks.submitNew(BANK), TIMEOUT);
     Cancellable partition = isolateReplicas(2);

@@ -143,6 +143,10 @@ public final class ClusterSession {
         && !isWritable();
   }
 
+  int getTickCount() {
+    return tickCount;
+  }
+
   /** Returns whether the outage would end if the first connections that are pending succeeded. */
   boolean isConnecting() {
     return !isConfirmed()

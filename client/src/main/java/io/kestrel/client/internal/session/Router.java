@@ -263,10 +263,12 @@ public final class Router {
     return session.isUnavailable() && !isStarting(session);
   }
 
-  /** Returns whether the session's silence may be due to this process's first connections. */
+  /** Returns whether the session's silence may be due to its first connections. */
   public boolean isStarting(ClusterSession session) {
+    // The session with a moved bank's home may open long after the connection.
+    long ageTickCount = remoteSessions.containsValue(session) ? session.getTickCount() : tick;
     return session.isConnecting()
-        && tick < MAX_START_TICK_COUNT
+        && ageTickCount < MAX_START_TICK_COUNT
         && (fallback == null || !fallback.isReadable());
   }
 
