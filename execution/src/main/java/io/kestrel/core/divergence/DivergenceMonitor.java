@@ -8,7 +8,6 @@ import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.EpochKeys;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.request.KnownPeers;
-import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.Hash;
@@ -21,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 public final class DivergenceMonitor {
   private static final long TICK_NANOS = 10 * Scheduler.TICK_NANOS;
 
-  private final Ledger ledger;
   private final CutExecutor executor;
   private final KnownPeers directory;
   private final SnapshotFetcher fetcher;
@@ -57,7 +54,6 @@ public final class DivergenceMonitor {
   /** Adds its own listeners to {@code executor} and {@code sync}. */
   public DivergenceMonitor(
       SigningContext signing,
-      Ledger ledger,
       CutExecutor executor,
       KnownPeers directory,
       StateSync sync,
@@ -65,7 +61,6 @@ public final class DivergenceMonitor {
       Environment environment,
       Runnable stopAnswering) {
 
-    this.ledger = ledger;
     this.executor = executor;
     this.directory = directory;
     this.storage = storage;
@@ -109,8 +104,7 @@ public final class DivergenceMonitor {
   private void runTick() {
     // The chains' configurations come from certified batches, and not from the state in doubt.
     Configuration own = directory.getSnapshot().findConfiguration(directory.getOwnClusterId());
-    // A majority of the regions is unknown until ordering has reported the chain of a new one.
-    if (own == null || listConfigurations().size() < ledger.getTopology().clusterIds().size()) {
+    if (own == null) {
       return;
     }
     tally.removeSenders(peer -> directory.findPeer(peer) == null);
@@ -204,11 +198,16 @@ public final class DivergenceMonitor {
         .toList();
   }
 
+  /** Returns one for each region, even while ordering's report predates a restore or a region. */
   private List<Configuration> listConfigurations() {
-    return ledger.getTopology().clusterIds().stream()
-        .flatMap(
-            clusterId -> Stream.ofNullable(directory.getSnapshot().findConfiguration(clusterId)))
+    return executor.getExecutionPoint().chains().stream()
+        .map(chain -> selectNewest(chain.nextConfiguration()))
         .toList();
+  }
+
+  private Configuration selectNewest(Configuration executed) {
+    Configuration reported = directory.getSnapshot().findConfiguration(executed.clusterId());
+    return reported != null && reported.epoch() > executed.epoch() ? reported : executed;
   }
 
   private void queryAllVoters() {

@@ -71,7 +71,6 @@ final class ExecutionStage {
     divergence =
         new DivergenceMonitor(
             context.signing(),
-            state.ledger,
             state.executor,
             peers,
             sync,
