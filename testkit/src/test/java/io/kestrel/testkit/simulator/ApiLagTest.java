@@ -21,18 +21,50 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A stage that lags or stalls delays the API's answers, and never makes one wrong. */
 final class ApiLagTest extends ApiScenario {
+  /** A certified transfer that has expired, and executes once {@code partition} is cancelled. */
+  private record HeldTransfer(UUID id, long expiryMillis, long submitId, Cancellable partition) {
+    ClientFrame.Builder createLookup() {
+      return Calls.findTransfer(0, id, expiryMillis + 1);
+    }
+  }
+
   private final SimulatedReplica replica = simulation.getReplicas(HOME).get(1);
 
   @ParameterizedTest
   @EnumSource(StageId.class)
   void signsNoAbsenceOfATransferThatExecutesDuringTheLookup(StageId laggingStage) {
-    assertNoAbsenceWhileATransferExecutes(
-        () -> replica.setStageDelay(laggingStage, Duration.ofMillis(20)));
+    HeldTransfer held = certifyTransferInAPartition();
+    replica.setStageDelay(laggingStage, Duration.ofMillis(20));
+    held.partition().cancel();
+
+    for (int millis = 0; bank.listFrames(ServerFrame::hasReceipts).isEmpty(); millis++) {
+      assertThat(millis).isLessThan(10_000);
+      bank.startCall(held.createLookup());
+      simulation.runFor(Duration.ofMillis(1));
+    }
+
+    assertNoAbsence(held);
   }
 
+  /** The transfer executes between a look-up's read of the index and its next step. */
   @Test
   void asksOrderingBeforeTheIndex() {
-    assertNoAbsenceWhileATransferExecutes(() -> {});
+    HeldTransfer held = certifyTransferInAPartition();
+    long size = replica.getReplica().getLedger().getSize();
+    IntStream.range(0, 8).forEach(_ -> bank.startCall(held.createLookup()));
+    // Two queries take at most 400 µs, and a worker's task up to 4 ms.
+    simulation.runFor(Duration.ofNanos(400_000));
+    Cancellable stall = replica.stallStage(StageId.API);
+
+    held.partition().cancel();
+    simulation.runUntil(
+        "the transfer's entry",
+        () -> replica.getReplica().getLedger().getSize() > size,
+        FrameClient.TIMEOUT);
+    simulation.runFor(Duration.ofMillis(10));
+    stall.cancel();
+
+    assertNoAbsence(held);
   }
 
   @Test
@@ -113,7 +145,7 @@ final class ApiLagTest extends ApiScenario {
         .noneMatch(frame -> frame.getFailure().getMessage().contains("bankId=1"));
   }
 
-  private void assertNoAbsenceWhileATransferExecutes(Runnable startLag) {
+  private HeldTransfer certifyTransferInAPartition() {
     Transfer transfer = createTransfer(1, 5);
     Cancellable partition =
         simulation
@@ -123,23 +155,20 @@ final class ApiLagTest extends ApiScenario {
     long submitId = bank.startCall(bank.createSubmit(0, expiryMillis, List.of(transfer)));
     simulation.runUntil(
         "the expiry", () -> bank.getChainTimeMillis() > expiryMillis, FrameClient.TIMEOUT);
-    startLag.run();
-    partition.cancel();
+    return new HeldTransfer(transfer.id(), expiryMillis, submitId, partition);
+  }
 
-    for (int millis = 0; bank.listFrames(ServerFrame::hasReceipts).isEmpty(); millis++) {
-      assertThat(millis).isLessThan(10_000);
-      bank.startCall(Calls.findTransfer(0, transfer.id(), expiryMillis + 1));
-      simulation.runFor(Duration.ofMillis(1));
-    }
+  private void assertNoAbsence(HeldTransfer held) {
     simulation.runFor(Duration.ofSeconds(1));
 
-    assertThat(bank.awaitReceipts(submitId, 1)).hasSize(1);
+    assertThat(bank.awaitReceipts(held.submitId(), 1)).hasSize(1);
     assertThat(bank.listFrames(ServerFrame::hasTransferStatuses))
         .isNotEmpty()
         .filteredOn(frame -> !frame.getTransferStatuses().getAbsence().isEmpty())
         .as("absences of a certified transfer")
         .isEmpty();
-    ServerFrame control = bank.makeCall(Calls.findTransfer(0, new UUID(1, 1), expiryMillis + 1));
+    ServerFrame control =
+        bank.makeCall(Calls.findTransfer(0, new UUID(1, 1), held.expiryMillis() + 1));
     assertThat(control.getTransferStatuses().getAbsence()).isNotEmpty();
   }
 
