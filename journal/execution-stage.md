@@ -53,7 +53,22 @@ They use the same classes and messages. Before the stages start, one thread deli
 ## Divergence
 
 Execution sends one message to each other stage. Delivery is causal, so neither receives a later state or reply before it stops. A shared flag would close the network a little sooner, but would also drop the leader's handover, and cost the cluster a timeout.
+The first version skipped the comparison while ordering's snapshot lacked a region of the ledger. A corrupted list of regions would then have disabled it for good, so the executed chains supply the list.
 A replica that is still diverged after a repair delivers both messages before its start ends.
+
+## Campaigns with lag everywhere
+
+Only the scenario `faults` delays stages, and it seldom installs a snapshot. So the others ran once with a temporary change of `SimulatedStage`: each delivery to any stage of any replica waited up to 3 ms, and one in 600 up to 600 ms.
+
+| scenario | seeds, from 1 | with an installed snapshot | failed |
+| --- | --- | --- | --- |
+| `outages` | 100 | 93 | 0 |
+| `rotation` | 40 | 17 | 0 |
+| `handover` | 16 | 16 | 0 |
+| `combined` | 24 | 24 | 1 |
+| `absences` | 20 | 20 | 1 |
+
+Both failures are seed 13, in the check that a return of a payment replaces no leader. In `combined`, several leaders in turn had handed over just before, and the last was replaced for leaving out a request. That seed passes without the change. The cause was not traced further.
 
 ## Wrong guesses
 

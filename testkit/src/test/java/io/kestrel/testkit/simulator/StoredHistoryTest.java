@@ -3,6 +3,7 @@ package io.kestrel.testkit.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.core.stage.StageId;
 import io.kestrel.core.sync.history.StoredHistory;
 import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.ledger.Ledger;
@@ -75,7 +76,7 @@ class StoredHistoryTest extends ArchiveScenarioSteps {
         voter.getReplica().getLedger(),
         isComplete,
         new FinishedReadBacks(),
-        requireNonNull(voter.findProcess()));
+        requireNonNull(voter.findProcess()).getStage(StageId.EXECUTION));
   }
 
   private static final class FinishedReadBacks implements StoredHistory.ReadBacks {
