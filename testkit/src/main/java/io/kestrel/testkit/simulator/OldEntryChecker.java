@@ -3,6 +3,7 @@ package io.kestrel.testkit.simulator;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.core.runtime.Workers;
+import io.kestrel.core.stage.StageId;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.EntryTask;
 import io.kestrel.core.store.PositionRange;
@@ -44,7 +45,7 @@ public final class OldEntryChecker {
     TreeHead tree = store.copyFrontier().getTreeHead();
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     EntryTask.submitTask(
-        requireNonNull(replica.findProcess()),
+        requireNonNull(replica.findProcess()).getStage(StageId.EXECUTION),
         Workers.Pool.CLIENT_READS,
         () -> proveEntries(store, tree),
         result::complete);

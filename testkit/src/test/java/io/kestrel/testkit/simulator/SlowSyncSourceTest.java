@@ -2,6 +2,7 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;
@@ -88,12 +89,27 @@ class SlowSyncSourceTest extends MembershipScenario {
   }
 
   /**
-   * Other topics lose {@code type}, so that the search for a snapshot leaves it to the backfill.
+   * The search for a snapshot asks for proofs on both topics, and must leave them to the backfill.
    */
+  private static boolean isProofSearch(SyncInterceptor.Transmission transmission) {
+    return transmission.getMessage() instanceof SyncRequest.GetProofs request
+        && transmission
+                .sender()
+                .getReplica()
+                .getLedger()
+                .getConfiguration(request.clusterId())
+                .epoch()
+            == 0;
+  }
+
+  /** Delays the responses of {@code type} from {@code source}. Only the bulk topic has any. */
   private <T extends SyncResponse> void delayResponses(
       SimulatedReplica source, Class<T> type, UnaryOperator<T> alteration) {
     interceptor.setRule(
         transmission -> {
+          if (isProofSearch(transmission)) {
+            return;
+          }
           if (!type.isInstance(transmission.getMessage())
               || (transmission.topic().isBulk() && !transmission.sender().equals(source))) {
             transmission.deliver();
