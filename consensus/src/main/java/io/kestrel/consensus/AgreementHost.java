@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an {@link AgreementEngine} needs from its replica. Callbacks run on the replica thread, and
+ * What an {@link AgreementEngine} needs from its replica. Callbacks run on the ordering thread, and
  * may run inside the call. A callback about a batch is dropped once the chain passes its height, or
  * when the same method is called for another batch.
  */

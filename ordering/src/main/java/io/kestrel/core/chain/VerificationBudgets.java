@@ -10,13 +10,13 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Limits the signatures that one peer can make the replica thread verify on one topic without
+ * Limits the signatures that one peer can make the ordering thread verify on one topic without
  * progress. A message that cannot be decoded counts like one with invalid signatures. Valid votes
  * and batches are free, since each is verified once and there are only as many as the chains have
  * heights. The messages of a peer that is over its budget are dropped.
  */
 public final class VerificationBudgets {
-  /** About 2% of the replica thread. */
+  /** About 2% of the ordering thread. */
   public static final int SIGNATURES_PER_SECOND = 500;
 
   private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(4);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The check, at its submission, that the ledger state still fits this replica's heap after a
  * command. The limits of the ledger's rules allow more than the default heap holds. Other voters
  * may admit commands at the same time, so a batch also names its leader's limit, which execution
- * applies. Used on the replica thread.
+ * applies. Used on the ordering stage.
  */
 public final class StateCapacity {
   /** A replica that installs a snapshot holds the state three times, beside its buffers. */

@@ -150,7 +150,7 @@ public final class CompactProposalNetwork implements Network {
     }
 
     /**
-     * The cache and the pool each decode a bundle on the replica thread, before any other limit.
+     * The cache and the pool each decode a bundle on the ordering thread, before any other limit.
      */
     private boolean tryChargeBundle(PublicKey peer, byte[] message) {
       if (!budgetByPeer.containsKey(peer)) {

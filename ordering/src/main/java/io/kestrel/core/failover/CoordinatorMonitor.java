@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,7 @@ public final class CoordinatorMonitor implements ChainListener {
   private final TimeoutEstimator estimator;
   private final long silenceTimeoutNanos;
   private final BatchPacer pacer;
+  private final LongSupplier quorumDelayNanos;
   private final IntToLongFunction lastDeliveryNanos;
   private final AcceptanceLags lags;
   private final Scheduler scheduler;
@@ -111,6 +113,7 @@ public final class CoordinatorMonitor implements ChainListener {
       ControlRecordPool controlRecords,
       EpochKeys epochKeys,
       BatchPacer pacer,
+      LongSupplier quorumDelayNanos,
       IntToLongFunction lastDeliveryNanos,
       ReplicaSettings settings,
       Environment environment) {
@@ -129,6 +132,7 @@ public final class CoordinatorMonitor implements ChainListener {
             () -> Math.min(LAGS_PER_CUT * pacer.getEventLoopLagNanos(), MAX_LAG_EXTENSION_NANOS));
     this.silenceTimeoutNanos = (long) (SILENCE_PER_LEADER_TIMEOUT * settings.leaderTimeoutNanos());
     this.pacer = pacer;
+    this.quorumDelayNanos = quorumDelayNanos;
     this.lastDeliveryNanos = lastDeliveryNanos;
     this.lags = new AcceptanceLags(chains);
     this.scheduler = environment.scheduler();
@@ -235,15 +239,28 @@ public final class CoordinatorMonitor implements ChainListener {
       lags.sampleCluster(clusterId, getToleranceNanos(), nowNanos);
     }
     boolean isCpuShort = pacer.getEventLoopLagNanos() > 0;
-    if (isCpuShort || nowNanos - own.getLastLink().getArrivalNanos() > getToleranceNanos()) {
+    int coordinatorId = MergeRules.getCoordinatorId(topology, own.getTip().header().merge().term());
+    if (isCpuShort
+        || nowNanos - own.getLastLink().getArrivalNanos() > getMaxOwnGapNanos(coordinatorId)) {
       ownSlowNanos = nowNanos;
     }
-    int coordinatorId = MergeRules.getCoordinatorId(topology, own.getTip().header().merge().term());
     if ((isCpuShort && nowNanos >= choiceExpiryNanos)
         || lags.countLateSamples(getPreferredId(topology))
             > lags.countLateSamples(coordinatorId) + MAX_EXTRA_LATE_SAMPLE_COUNT) {
       preferredLateNanos = nowNanos;
     }
+  }
+
+  /**
+   * Returns the longest gap between the batches of a cluster that is busy and fast. Its leader
+   * waits for the cuts of a slow coordinator, which must not excuse that coordinator.
+   */
+  private long getMaxOwnGapNanos(int coordinatorId) {
+    long toleranceNanos = getToleranceNanos();
+    long cutWaitNanos = pacer.getCutTimeoutNanos(chains.findChain(coordinatorId));
+    return quorumDelayNanos.getAsLong() < toleranceNanos
+        ? Math.max(toleranceNanos, cutWaitNanos + pacer.getIntervalNanos())
+        : toleranceNanos;
   }
 
   /**

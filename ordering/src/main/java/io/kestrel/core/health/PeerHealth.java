@@ -53,7 +53,7 @@ final class PeerHealth {
         cpuPressurePercent);
   }
 
-  /** A hung disk soon blocks the replica thread too, so it remains the cause of a silence. */
+  /** A hung disk soon blocks the ordering thread too, so it remains the cause of a silence. */
   Diagnosis getDiagnosis(boolean isResponsive, long nowNanos) {
     if (report != null && report.diagnosis().cause() == Cause.HUNG_DISK) {
       return report.diagnosis();

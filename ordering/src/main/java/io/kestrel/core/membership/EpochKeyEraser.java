@@ -17,7 +17,7 @@ import java.util.Set;
 
 /**
  * Erases each epoch key once the executed ledger has no further use for it, so that removed
- * replicas cannot forge an ended epoch. Used on the replica thread.
+ * replicas cannot forge an ended epoch. Used on the ordering stage.
  *
  * <p>A key that the ledger does not list has not necessarily ended: its registration may be in a
  * batch that has yet to execute. It has ended if the ledger listed it before, or lists a newer key,

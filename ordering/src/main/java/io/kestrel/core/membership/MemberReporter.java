@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Submits the command that brings the ledger's record of this replica up to date, and repeats it
  * until the record changes. It keeps nothing on disk: a command that was derived from an old state
- * has a used sequence number, and execution drops it. Used on the replica thread.
+ * has a used sequence number, and execution drops it. Used on the ordering stage.
  */
 final class MemberReporter {
   /** A replica can miss this many epochs, less one, and still get a new key in the next. */

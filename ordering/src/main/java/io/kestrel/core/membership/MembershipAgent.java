@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Does what the executed ledger state expects of this replica. Used on the replica thread.
+ * Does what the executed ledger state expects of this replica. Used on the ordering stage.
  *
  * <ol>
  *   <li>A learner registers epoch keys, reports that it is ready, and later that it is complete.

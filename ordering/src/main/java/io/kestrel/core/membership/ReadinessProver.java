@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Signs and repeats this replica's {@link ReadinessProof}s while its cluster has a decided
- * configuration, or waits for its first one. Used on the replica thread.
+ * configuration, or waits for its first one. Used on the ordering stage.
  */
 public final class ReadinessProver {
   private static final long REPEAT_INTERVAL_NANOS = ReadinessPool.PROOF_LIFETIME_NANOS / 4;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A request in the pool. It has three independent states: its check's, its {@link Origin} and its
- * {@link Forwarding}. Used on the replica thread.
+ * {@link Forwarding}. Used on the ordering stage.
  */
 public final class PendingRequest extends RequestCheck {
   /**

@@ -79,7 +79,7 @@ public final class BatchPacer {
   }
 
   /** Returns how long records wait for the next cut, so that they leave with its acceptance. */
-  long getCutTimeoutNanos(@Nullable Chain coordinator) {
+  public long getCutTimeoutNanos(@Nullable Chain coordinator) {
     long observedNanos = coordinator == null ? 0 : findShortestGapNanos(coordinator);
     return Math.clamp(observedNanos, getIntervalNanos(), getMaxIntervalNanos()) * 3 / 2;
   }

@@ -32,7 +32,7 @@ public final class RequestChecker<T extends RequestCheck> {
 
   /**
    * The workers may also hold as many requests as they have checked in a period this long. They
-   * would otherwise be idle while the replica thread executes a large cut.
+   * would otherwise be idle while the ordering thread handles a large batch.
    */
   private static final long THROUGHPUT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 

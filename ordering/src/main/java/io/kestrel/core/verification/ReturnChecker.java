@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Verifies what a request's returns state about their originals and their previous returns, which
  * execution cannot read. Those entries never change, so a positive result holds for ever, and a
- * voter's attestation of the request covers it. Used on the replica thread.
+ * voter's attestation of the request covers it. Used on the ordering stage.
  */
 final class ReturnChecker {
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);

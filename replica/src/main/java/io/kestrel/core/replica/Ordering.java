@@ -179,6 +179,7 @@ final class Ordering {
             controlRecords,
             epochKeys,
             pacer,
+            agreement::getQuorumDelayNanos,
             exchange::getLastDeliveryNanos,
             settings,
             environment);

@@ -33,6 +33,14 @@ final class TimeoutMutations {
             createDetector("slowRegionsReplaceALostCoordinatorAndKeepItsSuccessor", 10_000),
             "executed height"),
         new Mutation(
+            "the wait for slow cuts excuses their coordinator",
+            "core.failover.CoordinatorMonitor",
+            "Math.max(toleranceNanos, cutWaitNanos + pacer.getIntervalNanos())",
+            "toleranceNanos",
+            Detector.create(
+                "simulator.FailoverDeadlineTest", "coordinatorThatDegradedWhileIdleLosesTheRole"),
+            "changes of term"),
+        new Mutation(
             "timeout backs off during an outage",
             "core.failover.CoordinatorMonitor",
             "timeoutStartNanos = nowNanos - timeoutNanos / 2; ownSlowNanos = nowNanos;",

@@ -141,6 +141,20 @@ class FailoverDeadlineTest {
     assertThat(scenario.measureMaxLatencyMillis(SINGAPORE, Duration.ofSeconds(9))).isLessThan(450);
   }
 
+  /** The other regions' batches wait for the slow cuts from the first sample on. */
+  @Test
+  void coordinatorThatDegradedWhileIdleLosesTheRole() {
+    startNetwork(1);
+    simulation
+        .getReplicas(FRANKFURT)
+        .forEach(replica -> replica.setDiskDelayFactor(2 * SLOW_DISK_FACTOR));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    scenario.submitTransfers(SINGAPORE, Duration.ofSeconds(5));
+
+    assertThat(simulation.getLog().getCount("term_changed")).as("changes of term").isPositive();
+  }
+
   @Test
   void noRoleMovesWhileEveryDiskIsSlow() {
     startNetwork(1);
