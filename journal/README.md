@@ -27,6 +27,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 
 - [Cuts instead of rounds](cuts-instead-of-rounds.md)
 - [Three stages on three threads](stages.md)
+- [Ordering's view of execution](ordering-view.md)
 - [The execution stage](execution-stage.md)
 - [The API stage](api-stage.md)
 - [Acceptors: rules, argument and models](acceptors.md)
@@ -181,6 +182,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 
 ## Bugs found after release 0.5.0
 
+- [A slow coordinator made its judges look slow](bugs/slow-coordinator-excuses-itself.md)
 - [A rollout that waited for `/readyz` lost the history](bugs/readiness-ignores-history.md)
 
 ## Bugs found after release 0.4.0

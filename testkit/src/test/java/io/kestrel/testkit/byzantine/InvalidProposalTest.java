@@ -2,6 +2,7 @@ package io.kestrel.testkit.byzantine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.core.stage.StageId;
 import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.ChainHeights;
@@ -21,6 +22,7 @@ import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.VoterSignature;
+import io.kestrel.protocol.runtime.Cancellable;
 import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.RequestHeader;
@@ -128,6 +130,30 @@ class InvalidProposalTest {
     assertThat(simulation.getLog().formatRecentLines()).contains(defect.expectedReason);
     assertThat(simulation.findLeader(0)).isNotSameAs(leader);
     simulation.getBanks().awaitReceipts(List.of(0), TIMEOUT);
+  }
+
+  /** A failed check may only show that the voter lacks state which the leader has executed. */
+  @Test
+  void votersRejectABatchOnlyOnceTheirExecutionHasCaughtUp() {
+    startNetwork();
+    List<Cancellable> stalls =
+        simulation.getReplicas(0).subList(1, 4).stream()
+            .map(voter -> voter.stallStage(StageId.EXECUTION))
+            .toList();
+    simulation.runFor(Duration.ofSeconds(1));
+    liar.substituteProposal(batch -> addDefect(Defect.WRONG_TERM, batch));
+    simulation.runUntil("the defective proposal", liar::hasSubstituted, TIMEOUT);
+    simulation.runFor(Duration.ofMillis(100));
+    assertThat(simulation.getLog().getCount("agreement_proposal_rejected"))
+        .as("rejections during the stall")
+        .isZero();
+
+    stalls.forEach(Cancellable::cancel);
+    simulation.runFor(Duration.ofMillis(100));
+
+    assertThat(simulation.getLog().getCount("agreement_proposal_rejected")).isPositive();
+    assertThat(liar.getSubstituteVoteCount()).as("votes for the invalid batch").isZero();
+    assertThat(simulation.findLeader(0)).isNotSameAs(leader);
   }
 
   @Test

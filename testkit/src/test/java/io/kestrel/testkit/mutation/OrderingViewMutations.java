@@ -113,6 +113,34 @@ final class OrderingViewMutations {
                 "SUSPENSION"),
             "leaves out a request"),
         new Mutation(
+            "view: a proposal is rejected by an old view",
+            "core.proposal.LocalAgreement",
+            "if (isExecutionBehindProposal())",
+            "if (false)",
+            Detector.create(
+                "byzantine.InvalidProposalTest",
+                "votersRejectABatchOnlyOnceTheirExecutionHasCaughtUp"),
+            "rejections during the stall"),
+        new Mutation(
+            "view: unexecuted bytes count against the leader",
+            "core.pool.RequestPool",
+            "executionLagNanos >= Scheduler.TICK_NANOS",
+            "false",
+            Detector.create(
+                "ordering.RequestPoolTest",
+                "unexecutedBytesCountAgainstTheLeaderOnlyWithoutOwnLag",
+                300,
+                false),
+            "the violation"),
+        new Mutation(
+            "view: lag makes a return invalid",
+            "core.verification.ReturnChecker",
+            "mismatch.get().description(), Cause.HISTORY_GAP",
+            "mismatch.get().description(), Cause.NOT_EXECUTED",
+            Detector.create(
+                "simulator.OrderingLagTest", "returnOfAnUnexecutedPaymentIsRefusedOnlyTemporarily"),
+            "the refusal"),
+        new Mutation(
             "view: a leader that lags alone stays",
             "core.health.HealthMonitor",
             "Math.max(lagNanos, executionLagNanos.getAsLong())",
