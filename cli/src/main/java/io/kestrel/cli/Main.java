@@ -128,6 +128,7 @@ public final class Main {
     // File names, files and output need ASCII digits.
     Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
     DnsCache.limitTtl();
+    BackgroundLogHandler.selectAsDefault();
     if (arguments.length > 0 && CONNECTING_COMMANDS.contains(arguments[0])) {
       LibraryPreloader.startLoading();
     }

@@ -124,7 +124,9 @@ final class Gateway implements AutoCloseable {
       return error.toResponse();
     } catch (InputException exception) {
       return HttpError.createMalformed(String.valueOf(exception.getMessage())).toResponse();
-    } catch (InterruptedException | RuntimeException exception) {
+    } catch (InterruptedException _) {
+      return HttpError.createDisconnected().toResponse();
+    } catch (RuntimeException exception) {
       LOGGER.log(System.Logger.Level.ERROR, "a call failed", exception);
       return new HttpError(
               HTTP_INTERNAL_ERROR,
@@ -163,10 +165,13 @@ final class Gateway implements AutoCloseable {
       selectWriter(exchange).requireCapacity();
       HttpCall call = new HttpCall(exchange, route, pathMatch);
       if (!route.method().equals("GET")) {
+        // A submission runs to its outcome without its caller, and a repeated call finds that.
+        server.requireAbandonedCallCapacity();
         return route.handler().handleCall(call);
       }
       // Otherwise the response would wait for the body without being counted.
       exchange.discardBody();
+      exchange.interruptOnDisconnect();
       return selectWriter(exchange).admitReadResponse(route.handler().handleCall(call));
     }
     throw new HttpError(

@@ -13,11 +13,13 @@ import io.kestrel.protocol.api.ErrorCode;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /** A call that ends with an error status, a stable code and a message for the caller. */
 final class HttpError extends RuntimeException {
   static final int HTTP_TOO_MANY_REQUESTS = 429;
+  private static final int HTTP_CALLER_DISCONNECTED = 499;
 
   /** A detail may quote a value of any length, and an unread response stays in memory. */
   private static final int MAX_DETAIL_LENGTH = 3_000;
@@ -58,8 +60,31 @@ final class HttpError extends RuntimeException {
         detail + "; nothing was done, so repeat the call later");
   }
 
-  /** Waits for a call of the SDK, which has its own deadline, and converts its failure. */
+  /** Nobody receives this response; it only counts in the metrics. */
+  static HttpError createDisconnected() {
+    return new HttpError(
+        HTTP_CALLER_DISCONNECTED, "disconnected", "the caller has closed its connection");
+  }
+
+  /**
+   * Waits for a call of the SDK, which has its own deadline, and converts its failure. An interrupt
+   * cancels the call.
+   */
   static <T> T awaitAnswer(CompletableFuture<T> call) {
+    try {
+      call.get();
+    } catch (InterruptedException _) {
+      call.cancel(false);
+      Thread.currentThread().interrupt();
+      throw createDisconnected();
+    } catch (ExecutionException _) {
+      // The next step converts the failure.
+    }
+    return awaitUninterruptibly(call);
+  }
+
+  /** Does the same for a call that must not be cancelled, or that the SDK cannot cancel. */
+  static <T> T awaitUninterruptibly(CompletableFuture<T> call) {
     try {
       return call.join();
     } catch (CompletionException exception) {
@@ -69,13 +94,16 @@ final class HttpError extends RuntimeException {
 
   /** Returns the error for a failed call of the SDK, or {@code exception} for any other cause. */
   static RuntimeException convertFailure(CompletionException exception) {
-    return exception.getCause() instanceof KestrelException cause
-        ? new HttpError(
-            selectStatus(cause.getCode()),
-            cause.getCode().name().toLowerCase(Locale.ROOT),
-            String.valueOf(cause.getMessage()),
-            cause)
-        : exception;
+    return switch (exception.getCause()) {
+      case KestrelException cause ->
+          new HttpError(
+              selectStatus(cause.getCode()),
+              cause.getCode().name().toLowerCase(Locale.ROOT),
+              String.valueOf(cause.getMessage()),
+              cause);
+      case HttpError error -> error;
+      case null, default -> exception;
+    };
   }
 
   static int selectStatus(ErrorCode code) {

@@ -19,9 +19,11 @@ final class HttpExchange {
   private final Response response;
   private final InputStream body;
   private final Runnable onRequestEnd;
+  private final DisconnectWatch watch;
   private boolean isRequestEnded;
 
-  HttpExchange(Request request, Response response, Runnable onRequestEnd) {
+  HttpExchange(Request request, Response response, DisconnectWatch watch, Runnable onRequestEnd) {
+    this.watch = watch;
     this.request = request;
     this.response = response;
     this.body = Content.Source.asInputStream(request);
@@ -87,6 +89,12 @@ final class HttpExchange {
   private void endRequest() {
     isRequestEnded = true;
     onRequestEnd.run();
+    watch.startWatching();
+  }
+
+  /** Interrupts this thread if the caller disconnects before the response starts. */
+  void interruptOnDisconnect() {
+    watch.enableInterrupt();
   }
 
   void setResponseHeader(String name, String value) {
@@ -94,6 +102,9 @@ final class HttpExchange {
   }
 
   OutputStream startResponse(int status, int bodyBytes) {
+    if (!watch.stopWatching()) {
+      setResponseHeader("Connection", "close");
+    }
     response.setStatus(status);
     setResponseHeader("Content-Length", Integer.toString(bodyBytes));
     return Content.Sink.asOutputStream(response);

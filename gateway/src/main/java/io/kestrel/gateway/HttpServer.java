@@ -7,6 +7,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Level;
@@ -46,9 +47,12 @@ final class HttpServer implements AutoCloseable {
   private static final int MAX_CONNECTION_COUNT =
       Math.clamp(Runtime.getRuntime().maxMemory() / (256 << 10), 1, 8192);
 
+  /** Such a call holds its headers and a thread, but no connection. */
+  private static final int MAX_ABANDONED_CALL_COUNT = Math.ceilDiv(MAX_CONNECTION_COUNT, 2);
+
   private static final int MAX_HEADER_BYTES = 8192;
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration DEADLINE_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CONNECTION_CHECK_INTERVAL = Duration.ofMillis(250);
 
   private final Server server = new Server();
   private final GracefulHandler openRequests = new GracefulHandler();
@@ -58,6 +62,11 @@ final class HttpServer implements AutoCloseable {
 
   /** Jetty has only an idle timeout, which a caller that sends single bytes never reaches. */
   private final Map<EndPoint, Long> deadlineNanosByConnection = new ConcurrentHashMap<>();
+
+  private final Set<DisconnectWatch> watches = ConcurrentHashMap.newKeySet();
+
+  /** The handlers that still ran at the last check, although their caller had disconnected. */
+  private volatile long abandonedCallCount;
 
   private volatile @Nullable ClientCertificateCheck clientCheck;
 
@@ -100,7 +109,7 @@ final class HttpServer implements AutoCloseable {
     } catch (Exception exception) {
       throw new IOException("cannot start the HTTP server", exception);
     }
-    closeExpiredConnections();
+    checkConnections();
   }
 
   private ServerConnector createConnector(TlsOptions.@Nullable Settings tls) {
@@ -154,12 +163,15 @@ final class HttpServer implements AutoCloseable {
 
   private void serveRequest(Request request, Response response, Callback callback) {
     EndPoint stream = request.getConnectionMetaData().getConnection().getEndPoint();
-    EndPoint connection = stream instanceof EndPoint.Wrapper tls ? tls.unwrap() : stream;
+    EndPoint connection = getSocket(stream);
+    DisconnectWatch watch = new DisconnectWatch(stream);
+    watches.add(watch);
     setDeadline(connection, requestTimeout);
     try {
       requireValidCertificate(stream);
       handler.handleExchange(
-          new HttpExchange(request, response, () -> setDeadline(connection, responseTimeout)));
+          new HttpExchange(
+              request, response, watch, () -> setDeadline(connection, responseTimeout)));
       setDeadline(connection, requestTimeout);
       callback.succeeded();
     } catch (IOException | RuntimeException exception) {
@@ -168,6 +180,22 @@ final class HttpServer implements AutoCloseable {
       }
       connection.close();
       callback.failed(new Request.Handler.AbortException(exception));
+    } finally {
+      watches.remove(watch);
+    }
+  }
+
+  /** Returns {@code stream} without its TLS layer. */
+  static EndPoint getSocket(EndPoint stream) {
+    return stream instanceof EndPoint.Wrapper tls ? tls.unwrap() : stream;
+  }
+
+  /** Refuses a call that could not be cancelled, while too many such calls have no caller. */
+  void requireAbandonedCallCapacity() {
+    if (abandonedCallCount >= MAX_ABANDONED_CALL_COUNT) {
+      throw HttpError.createOverloaded(
+          "the gateway is at its limit of %d open submissions whose callers have disconnected"
+              .formatted(MAX_ABANDONED_CALL_COUNT));
     }
   }
 
@@ -189,7 +217,8 @@ final class HttpServer implements AutoCloseable {
     deadlineNanosByConnection.replace(connection, System.nanoTime() + timeout.toNanos());
   }
 
-  private void closeExpiredConnections() {
+  private void checkConnections() {
+    server.getScheduler().schedule(this::checkConnections, CONNECTION_CHECK_INTERVAL);
     long nowNanos = System.nanoTime();
     deadlineNanosByConnection.forEach(
         (connection, deadlineNanos) -> {
@@ -197,7 +226,8 @@ final class HttpServer implements AutoCloseable {
             connection.close();
           }
         });
-    server.getScheduler().schedule(this::closeExpiredConnections, DEADLINE_CHECK_INTERVAL);
+    watches.forEach(DisconnectWatch::probeConnection);
+    abandonedCallCount = watches.stream().filter(DisconnectWatch::isDisconnected).count();
   }
 
   /** Stops accepting, and gives open requests {@link #DRAIN_TIMEOUT} to finish. */

@@ -35,7 +35,12 @@ import java.util.stream.Stream;
 
 /** The calls that read the ledger. Thread-safe. */
 final class ReadRoutes {
-  private static final int MAX_PAGE_COUNT = 4096;
+  private static final int MAX_PAGE_COUNT = SharedFeed.MAX_PAGE_COUNT;
+
+  /** One per MiB of heap, since a receipt can retain 256 KiB of entries. */
+  private static final int MAX_OPEN_READ_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 20, 128, 2048);
+
   private static final int DEFAULT_PAGE_COUNT = 100;
   private static final int MAX_WAIT_SECONDS = 30;
 
@@ -54,7 +59,13 @@ final class ReadRoutes {
 
   private final BankClient bank;
   private final SharedFeed feed;
-  private final ConcurrencyLimit openReads = new ConcurrencyLimit("open reads", 128);
+  private final ConcurrencyLimit openReads =
+      new ConcurrencyLimit("open reads", MAX_OPEN_READ_COUNT);
+
+  /** Long polls have their own limit, so that they take no other read's units. */
+  private final ConcurrencyLimit openFeedCalls =
+      new ConcurrencyLimit("open feed calls", MAX_OPEN_READ_COUNT);
+
   private final ConcurrencyLimit statementBytes =
       new ConcurrencyLimit(
           "bytes of statements being read",
@@ -88,17 +99,10 @@ final class ReadRoutes {
             "count",
             "date",
             "from"),
-        createRoute(
-            "/v1/feed", this::readFeed, "from", "count", "wait_seconds", HttpCall.RECOVERY_COUNT),
+        createFeedRoute("/v1/feed", this::readFeed),
         createRoute(
             "/v1/accounts/{account}/camt053", this::readCamt053, "date", "from", "page", "count"),
-        createRoute(
-            "/v1/camt054",
-            this::readCamt054,
-            "from",
-            "count",
-            "wait_seconds",
-            HttpCall.RECOVERY_COUNT),
+        createFeedRoute("/v1/camt054", this::readCamt054),
         createRoute(
             "/v1/directory",
             _ ->
@@ -108,11 +112,21 @@ final class ReadRoutes {
   }
 
   Route createRoute(String template, Route.Handler handler, String... queryNames) {
+    return createLimitedRoute(openReads, template, handler, queryNames);
+  }
+
+  private Route createFeedRoute(String template, Route.Handler handler) {
+    return createLimitedRoute(
+        openFeedCalls, template, handler, "from", "count", "wait_seconds", HttpCall.RECOVERY_COUNT);
+  }
+
+  private static Route createLimitedRoute(
+      ConcurrencyLimit limit, String template, Route.Handler handler, String... queryNames) {
     return Route.create(
         "GET",
         template,
         call -> {
-          try (var _ = openReads.reserveUnits(1)) {
+          try (var _ = limit.reserveUnits(1)) {
             return handler.handleCall(call);
           }
         },
@@ -154,7 +168,8 @@ final class ReadRoutes {
       return createFileResponse(awaitAnswer(bank.exportCompactReceipt(receipt)).toBytes());
     }
     try (var _ = openExports.awaitUnits(1, bank.getTimeout())) {
-      return createFileResponse(awaitAnswer(bank.exportReceipt(receipt)).toBytes());
+      return createFileResponse(
+          HttpError.awaitUninterruptibly(bank.exportReceipt(receipt)).toBytes());
     }
   }
 

@@ -114,6 +114,42 @@ class HttpServerTest {
     }
   }
 
+  @Test
+  void answersAWaitingCallAndThenClosesIfAProbeHasConsumedThePipelinedRequest() throws Exception {
+    String request = "GET / HTTP/1.1\r\nHost: gateway\r\n\r\n";
+    Semaphore responsePermits = new Semaphore(0);
+    Semaphore interruptedCalls = new Semaphore(0);
+    HttpServer server =
+        new HttpServer(
+            exchange -> {
+              exchange.discardBody();
+              exchange.interruptOnDisconnect();
+              startedCalls.release();
+              try {
+                responsePermits.acquire();
+              } catch (InterruptedException _) {
+                interruptedCalls.release();
+              }
+              exchange.startResponse(200, 0).close();
+            },
+            LONG_TIMEOUT,
+            LONG_TIMEOUT);
+    resources.add(server);
+    server.startListening(new InetSocketAddress(address.host(), address.port()), null);
+    Socket pipelining = sendText(request);
+    startedCalls.acquire();
+    pipelining.getOutputStream().write(request.getBytes(US_ASCII));
+
+    // Each abandoned call is noticed in a later pass, so a whole pass has probed the first call.
+    for (int count = 0; count < 2; count++) {
+      sendText(request).close();
+      interruptedCalls.acquire();
+    }
+    responsePermits.release();
+
+    assertThat(readText(pipelining)).containsOnlyOnce("HTTP/1.1 200").contains("Connection: close");
+  }
+
   private void startServer(Duration requestTimeout) throws IOException {
     HttpServer server = new HttpServer(this::handleExchange, requestTimeout, LONG_TIMEOUT);
     resources.add(server);
