@@ -26,6 +26,8 @@ public final class ClientTrainingRun {
         .filter(option -> option.startsWith("--") || option.startsWith("-D"))
         .forEach(command::add);
     command.addAll(List.of("-XX:+UseSerialGC", "-XX:AOTCacheOutput=" + cacheFile));
+    // As in create-aot-cache, so that the cache holds no machine code.
+    command.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching"));
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
     command.add(ClientTrainingRun.class.getName());
     command.addAll(List.of(bankProfile.toString(), operatorProfile.toString()));

@@ -70,6 +70,7 @@ final class DatagramPort {
       UdpSocket socket = socketFactory.createSocket(this::receiveDatagrams);
       try {
         socket.bindAddress(address, SOCKET_BUFFER_BYTES);
+        reportSmallBuffer(socket.getBufferBytes());
       } catch (IOException exception) {
         socket.close();
         throw exception;
@@ -83,6 +84,18 @@ final class DatagramPort {
           "address=%s: %s; other regions are reached over TCP until a restart",
           address,
           exception);
+    }
+  }
+
+  /** Linux lowers the size silently, and an overflow looks like loss on the link. */
+  private void reportSmallBuffer(int bufferBytes) {
+    if (bufferBytes < SOCKET_BUFFER_BYTES) {
+      diagnostics.recordRejection(
+          "datagram_buffer_too_small",
+          "bufferBytes=%d, expected %d; set net.core.rmem_max and net.core.wmem_max to that, and"
+              + " restart the replica",
+          bufferBytes,
+          SOCKET_BUFFER_BYTES);
     }
   }
 

@@ -28,6 +28,12 @@ final class EpollUdpSocket implements UdpSocket, EpollIoHandle {
   }
 
   @Override
+  public int getBufferBytes() throws IOException {
+    // Linux reports twice the granted size, which includes its own bookkeeping.
+    return Math.min(socket.getReceiveBufferSize(), socket.getSendBufferSize()) / 2;
+  }
+
+  @Override
   public IoOps getReadOperations() {
     return EpollIoOps.EPOLLIN;
   }

@@ -31,6 +31,13 @@ final class NioUdpSocket implements UdpSocket, NioIoHandle {
   }
 
   @Override
+  public int getBufferBytes() throws IOException {
+    return Math.min(
+        channel.getOption(StandardSocketOptions.SO_RCVBUF),
+        channel.getOption(StandardSocketOptions.SO_SNDBUF));
+  }
+
+  @Override
   public IoOps getReadOperations() {
     return NioIoOps.READ;
   }

@@ -11,6 +11,9 @@ interface UdpSocket extends IoHandle {
   /** The kernel lowers {@code bufferBytes} to {@code net.core.rmem_max} and {@code wmem_max}. */
   void bindAddress(InetSocketAddress address, int bufferBytes) throws IOException;
 
+  /** Returns the size that the kernel has granted to the smaller of the two buffers. */
+  int getBufferBytes() throws IOException;
+
   /** Returns the operations that make the event loop report received datagrams. */
   IoOps getReadOperations();
 

@@ -16,6 +16,7 @@ import io.netty.channel.nio.NioIoHandler;
 import java.lang.reflect.Proxy;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -23,8 +24,10 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DatagramPortTest {
@@ -89,22 +92,52 @@ class DatagramPortTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void socketReportsTheGrantedBufferSize(boolean usesEpoll) throws Exception {
+    assumeTrue(!usesEpoll || Epoll.isAvailable());
+    UdpSocket socket = usesEpoll ? new EpollUdpSocket(() -> {}) : new NioUdpSocket(() -> {});
+    try (socket) {
+      socket.bindAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 65_536);
+
+      assertThat(socket.getBufferBytes()).isEqualTo(65_536);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"212992,true", "4194304,false"})
+  void reportsABufferThatTheKernelHasLowered(int grantedBytes, boolean isReported)
+      throws Exception {
+    try (var _ =
+        new BoundPort(
+            NioIoHandler.newFactory(), replaceSocketMethod("getBufferBytes", _ -> grantedBytes))) {
+      assertThat(diagnostics.hasEvent("datagram_buffer_too_small")).isEqualTo(isReported);
+    }
+  }
+
+  private static DatagramPort.SocketFactory replaceSocketMethod(
+      String name, Function<Object[], Object> replacement) {
+    return onReadable -> {
+      UdpSocket socket = new NioUdpSocket(onReadable);
+      return (UdpSocket)
+          Proxy.newProxyInstance(
+              UdpSocket.class.getClassLoader(),
+              new Class<?>[] {UdpSocket.class, NioIoHandle.class},
+              (_, method, arguments) ->
+                  method.getName().equals(name)
+                      ? replacement.apply(arguments)
+                      : method.invoke(socket, arguments));
+    };
+  }
+
   @Test
   void keepsABoundedBacklogInOrderWhileTheSendBufferIsFull() throws Exception {
     AtomicBoolean isFull = new AtomicBoolean(true);
     BlockingQueue<Integer> sentNumbers = new LinkedBlockingQueue<>();
     DatagramPort.SocketFactory sockets =
-        onReadable -> {
-          UdpSocket socket = new NioUdpSocket(onReadable);
-          return (UdpSocket)
-              Proxy.newProxyInstance(
-                  UdpSocket.class.getClassLoader(),
-                  new Class<?>[] {UdpSocket.class, NioIoHandle.class},
-                  (_, method, arguments) ->
-                      method.getName().equals("trySendDatagram")
-                          ? !isFull.get() && sentNumbers.add(((ByteBuffer) arguments[0]).getInt())
-                          : method.invoke(socket, arguments));
-        };
+        replaceSocketMethod(
+            "trySendDatagram",
+            arguments -> !isFull.get() && sentNumbers.add(((ByteBuffer) arguments[0]).getInt()));
     try (BoundPort bound = new BoundPort(NioIoHandler.newFactory(), sockets)) {
       bound.loop.execute(
           () -> {
