@@ -114,6 +114,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Paying only what a pacs.008 orders](pacs008-terms.md)
 - [ISO 20022 at the gateway and in files](iso20022.md)
 - [The gateway's HTTP server](gateway-http-server.md)
+- [No waiting call blocks another at the gateway](gateway-waiting-calls.md)
 - [Keys in an HSM](hsm-keys.md)
 - [Metrics through the Prometheus client](prometheus-client.md)
 - [Receipts of one transfer and of constant size](compact-receipts.md)
@@ -317,6 +318,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [One bank's large requests of returns replaced correct leaders](bugs/returns-replace-leader.md)
 - [A reused `TxId` blocked the payee's match and return](bugs/reused-txid-blocks-payee.md)
 - [The gateway accepted a revoked client certificate](bugs/revoked-client-certificate-accepted.md)
+- [The AOT caches held machine code, and a small UDP buffer went unreported](bugs/host-assumptions.md)
 - [A revoked client certificate stayed usable by TLS resumption](bugs/revoked-certificate-resumes.md)
 - [A killed export blocked its retry, and an unresolved name ended a service's restarts](bugs/restart-blocked-in-container.md)
 - [A gateway signed groups with a revoked key](bugs/revoked-key-signs-group.md)
