@@ -321,6 +321,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The AOT caches held machine code, and a small UDP buffer went unreported](bugs/host-assumptions.md)
 - [A revoked client certificate stayed usable by TLS resumption](bugs/revoked-certificate-resumes.md)
 - [A killed export blocked its retry, and an unresolved name ended a service's restarts](bugs/restart-blocked-in-container.md)
+- [Silently dropped sessions used up a bank's quota](bugs/dead-sessions-use-quota.md)
 - [A gateway signed groups with a revoked key](bugs/revoked-key-signs-group.md)
 - [The workload runner dated a kill 2.8 s early](bugs/runner-dates-fault-early.md)
 - [A second recovery could not continue a state from before the first](bugs/second-recovery-ignores-later-entries.md)

@@ -22,11 +22,13 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.SessionChallenge;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The open sessions of one replica, and the principals that they have authenticated. */
@@ -36,6 +38,9 @@ final class SessionTable {
 
   /** About 20 MB, over all sessions. */
   static final int MAX_UNSENT_RANGE_COUNT = 524_288;
+
+  /** Less than the 8 s of silence after which a client replaces its connection. */
+  private static final long EVICTABLE_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(7);
 
   private final PublicKey identityKey;
   private final SigningContext signing;
@@ -87,7 +92,7 @@ final class SessionTable {
     ClientSession session =
         new ClientSession(
             new Outbox(sink, environment.diagnostics()),
-            new SessionCredentials(signing, challenge, router.state(), this::getOrAddPrincipal),
+            new SessionCredentials(signing, challenge, router.state(), this::admitPrincipal),
             certifier,
             store,
             sendingSessions::add,
@@ -158,9 +163,24 @@ final class SessionTable {
     statePusher.onTick(hasStateChanged);
   }
 
-  private Principal getOrAddPrincipal(Credential credential) {
-    return principals.computeIfAbsent(
-        credential.getPrincipalName(), _ -> new Principal(credential, callMemory, environment));
+  /**
+   * Returns the principal of a verified credential. At its limit of sessions, the one that has been
+   * silent longest makes room: its connection may be dead, which the transport notices much later.
+   */
+  private Principal admitPrincipal(Credential credential) {
+    Principal principal =
+        principals.computeIfAbsent(
+            credential.getPrincipalName(), _ -> new Principal(credential, callMemory, environment));
+    if (principal.isAtSessionLimit()) {
+      long nowNanos = environment.scheduler().getMonotonicNanos();
+      holders.listItems(principal.getName()).stream()
+          .filter(session -> session.getSilenceNanos(nowNanos) >= EVICTABLE_SILENCE_NANOS)
+          .max(Comparator.comparingLong(session -> session.getSilenceNanos(nowNanos)))
+          .ifPresent(
+              session ->
+                  evictSession(session, "sessions per principal", Principal.MAX_SESSION_COUNT));
+    }
+    return principal;
   }
 
   private void updateHolder(ClientSession session) {
@@ -205,6 +225,7 @@ final class SessionTable {
 
     @Override
     public void onFrame(ClientFrame frame) {
+      session.recordFrame(environment.scheduler().getMonotonicNanos());
       router.routeFrame(session, frame);
       if (frame.hasAuthenticate()) {
         updateHolder(session);

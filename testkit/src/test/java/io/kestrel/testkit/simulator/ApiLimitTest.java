@@ -129,6 +129,23 @@ final class ApiLimitTest extends ApiScenario {
   }
 
   @Test
+  void newSessionAtTheQuotaEvictsTheLongestSilentOne() {
+    List<FrameClient> sessions = Stream.generate(() -> connect(HOME, 1)).limit(32).toList();
+    sessions.forEach(session -> session.authenticateBank(REMOTE_BANK));
+    simulation.runFor(Duration.ofSeconds(8));
+    assertThat(sessions.getFirst().makeCall(Calls.getCheckpoint()).hasEntries()).isTrue();
+    FrameClient extra = connect(HOME, 1);
+
+    ServerFrame answer =
+        extra.makeCall(
+            ClientFrame.newBuilder().setAuthenticate(extra.createBankAuthentication(REMOTE_BANK)));
+
+    assertThat(answer.hasAcknowledgement()).isTrue();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(sessions).filteredOn(FrameClient::isClosed).containsExactly(sessions.get(1));
+  }
+
+  @Test
   void boundsOpenSubmissionsOfOneIdAndAnswersTheAdmittedOnes() {
     List<Transfer> transfers = createTransfers(1);
     long[] calls = LongStream.range(0, 64).map(_ -> bank.submit(0, transfers)).toArray();

@@ -39,6 +39,7 @@ public final class ClientSession {
   private int unauthenticatedTicks;
   private long intervalStartTick;
   private int intervalTicks;
+  private long lastFrameNanos;
 
   /** {@code onRangeQueued} is told whenever an empty queue of proofs gets a range. */
   public ClientSession(
@@ -104,6 +105,16 @@ public final class ClientSession {
         + earlierReceipts.getRangeCount()
         + archivedReceipts.getRangeCount()
         + feed.getRangeCount();
+  }
+
+  /** Notes that the client has sent a frame. */
+  public void recordFrame(long nowNanos) {
+    lastFrameNanos = nowNanos;
+  }
+
+  /** Returns the time since the client's last frame. The session must be authenticated. */
+  public long getSilenceNanos(long nowNanos) {
+    return nowNanos - lastFrameNanos;
   }
 
   public String getHolderName() {

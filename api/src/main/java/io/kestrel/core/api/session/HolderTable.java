@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -38,6 +39,11 @@ public final class HolderTable<T> {
 
   public @Nullable String findHolder(T item) {
     return holderByItem.get(item);
+  }
+
+  public List<T> listItems(String holder) {
+    Set<T> items = itemsByHolder.get(holder);
+    return items == null ? List.of() : List.copyOf(items);
   }
 
   public void removeItem(T item) {

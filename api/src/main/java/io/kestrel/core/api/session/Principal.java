@@ -18,7 +18,7 @@ public final class Principal {
 
   private static final long WASTED_CALL_BURST_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  static final int MAX_SESSION_COUNT = 32;
+  public static final int MAX_SESSION_COUNT = 32;
   static final int MAX_READS_PER_SECOND = 2_000;
   static final int MAX_WAITING_TRANSFER_COUNT = 131_072;
   static final int MAX_PROGRESS_CALLS_PER_SECOND = 1_000;
@@ -84,8 +84,12 @@ public final class Principal {
     this.progressCalls = new TokenBucket(scheduler, MAX_PROGRESS_CALLS_PER_SECOND);
   }
 
+  public boolean isAtSessionLimit() {
+    return sessionCount == MAX_SESSION_COUNT;
+  }
+
   void addSession() {
-    if (sessionCount == MAX_SESSION_COUNT) {
+    if (isAtSessionLimit()) {
       throw createQuotaException("sessions", MAX_SESSION_COUNT);
     }
     sessionCount++;
