@@ -13,7 +13,6 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.RegionConnection;
-import io.kestrel.client.TransferReceipt;
 import io.kestrel.command.profile.ClientProfile;
 import io.kestrel.gateway.GatewayProcess.Reply;
 import io.kestrel.protocol.api.ErrorCode;
@@ -607,21 +606,20 @@ class GatewayTest extends GatewayTestBase {
     ClientProfile profile = ClientProfile.read(network.getProfileFile(2));
     try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT)) {
       BankClient bank = connection.openBank(profile.bankId(), 0, profile.readSigner());
-      SharedFeed feed = new SharedFeed(bank);
+      FeedWindow window = new FeedWindow(bank.getBankId(), -32_768);
       var retained =
           (NavigableMap<Long, ?>)
               ReflectionSupport.tryToReadFieldValue(
-                      SharedFeed.class.getDeclaredField("retainedEntries"), feed)
+                      FeedWindow.class.getDeclaredField("retainedEntries"), window)
                   .get();
       LongStream.range(-32_768, 0).forEach(position -> retained.put(position, null));
 
-      ReflectionSupport.invokeMethod(
-          SharedFeed.class.getDeclaredMethod("retainEntry", TransferReceipt.class),
-          feed,
-          bank.openFeed(foreignPosition).readNext(TIMEOUT).join().getFirst());
+      window.appendEntries(
+          List.of(bank.openFeed(foreignPosition).readNext(TIMEOUT).join().getFirst()));
 
       assertThat(retained.firstKey()).isEqualTo(-32_767);
-      assertThat(feed).extracting("firstPosition").isEqualTo(-32_767L);
+      assertThat(window.coversPosition(-32_767)).isTrue();
+      assertThat(window.coversPosition(-32_768)).isFalse();
     }
   }
 
