@@ -23,7 +23,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
 
@@ -81,8 +83,11 @@ final class RevocationList implements AutoCloseable {
   }
 
   private void refreshList() throws InterruptedException {
+    // LDAP has no timeout, and that of an HTTP request does not cover the body.
+    FutureTask<Collection<? extends CRL>> download = new FutureTask<>(this::downloadLists);
+    Thread.startVirtualThread(download);
     try {
-      for (CRL downloaded : downloadLists()) {
+      for (CRL downloaded : download.get(DOWNLOAD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
         X509CRL list = (X509CRL) downloaded;
         list.verify(source.issuerKey());
         X509CRL previous = newestList;
@@ -90,42 +95,37 @@ final class RevocationList implements AutoCloseable {
           newestList = list;
         }
       }
-    } catch (IOException
+    } catch (ExecutionException
+        | TimeoutException
         | GeneralSecurityException
-        | ExecutionException
         | RuntimeException exception) {
       LOGGER.log(
           System.Logger.Level.WARNING,
           "cannot refresh the revocation list at uri=" + source.uri(),
           exception);
+    } finally {
+      download.cancel(true);
     }
   }
 
   private Collection<? extends CRL> downloadLists()
-      throws IOException, GeneralSecurityException, ExecutionException, InterruptedException {
+      throws IOException, GeneralSecurityException, InterruptedException {
     if ("ldap".equalsIgnoreCase(source.uri().getScheme())) {
       X509CRLSelector selector = new X509CRLSelector();
       selector.addIssuer(source.issuer());
       return CertStore.getInstance("LDAP", new URICertStoreParameters(source.uri()))
           .getCRLs(selector);
     }
-    // A request's own timeout does not cover the body.
-    CompletableFuture<HttpResponse<byte[]>> download =
-        client.sendAsync(
+    HttpResponse<byte[]> response =
+        client.send(
             HttpRequest.newBuilder(source.uri()).build(),
             BodyHandlers.limiting(BodyHandlers.ofByteArray(), MAX_LIST_BYTES));
-    try {
-      HttpResponse<byte[]> response =
-          download.copy().orTimeout(DOWNLOAD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).get();
-      if (response.statusCode() != HTTP_OK) {
-        throw new IOException("status=%d, expected 200".formatted(response.statusCode()));
-      }
-      return List.of(
-          CertificateFactory.getInstance("X.509")
-              .generateCRL(new ByteArrayInputStream(response.body())));
-    } finally {
-      download.cancel(true);
+    if (response.statusCode() != HTTP_OK) {
+      throw new IOException("status=%d, expected 200".formatted(response.statusCode()));
     }
+    return List.of(
+        CertificateFactory.getInstance("X.509")
+            .generateCRL(new ByteArrayInputStream(response.body())));
   }
 
   @Override
