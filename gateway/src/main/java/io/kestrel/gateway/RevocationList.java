@@ -91,7 +91,8 @@ final class RevocationList implements AutoCloseable {
         X509CRL list = (X509CRL) downloaded;
         list.verify(source.issuerKey());
         X509CRL previous = newestList;
-        if (previous == null || !list.getThisUpdate().before(previous.getThisUpdate())) {
+        if (previous == null
+            || !list.getThisUpdate().toInstant().isBefore(previous.getThisUpdate().toInstant())) {
           newestList = list;
         }
       }
