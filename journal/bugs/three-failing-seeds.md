@@ -1,6 +1,6 @@
 # Three seeds of the campaigns failed
 
-**Found by** the [last campaigns](../checks-0.5.0.md#the-last-runs) of 0.5.0. None showed a lost or wrong entry. Any change of the messages redraws a seed, so each was traced on `2cd58094`, and passes there with its fix alone.
+**Found by** the [last campaigns](../checks-0.5.0.md#the-last-runs) of 0.5.0. None showed a lost or wrong entry. Any change of the messages redraws a seed, so each was traced on `2cd58094`, and passes there with the fixes. Scenario tests replace the seeds, and each fails without its fix.
 
 ## `archive` 118436: a large region never asked another one
 

@@ -30,24 +30,6 @@ class CampaignTest {
   }
 
   @Test
-  void operatorGetsAnAnswerAfterDamageOnEveryVoterOfARegion() {
-    assertThat(Campaign.runSeeds(ScenarioKind.ARCHIVE, 118_436, 1, _ -> {}).failureBySeed())
-        .isEmpty();
-  }
-
-  @Test
-  void lookupEndsWhileBackfillsAreBlocked() {
-    assertThat(Campaign.runSeeds(ScenarioKind.COMBINED, 118_119, 1, _ -> {}).failureBySeed())
-        .isEmpty();
-  }
-
-  @Test
-  void rangeThatIsRecordedAfterADisableIsHeld() {
-    assertThat(Campaign.runSeeds(ScenarioKind.ARCHIVE, 115_175, 1, _ -> {}).failureBySeed())
-        .isEmpty();
-  }
-
-  @Test
   void stopJustAfterAFullDiskIsNotTakenForAFailure() {
     assertThat(Campaign.runSeeds(ScenarioKind.MIXED, 16_541, 1, _ -> {}).failureBySeed()).isEmpty();
   }
