@@ -2,11 +2,12 @@ package io.kestrel.storage.entries;
 
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.MerkleHashes;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The Merkle nodes inside the block that one reader used last. They are not stored, and the proofs
- * of a feed's backlog need each of them many times. Not thread-safe.
+ * The Merkle nodes inside the block that one reader used last. Few of them are stored, and the
+ * proofs of a feed's backlog need each of them many times. Not thread-safe.
  */
 final class BlockNodeCache {
   private @Nullable StoredBlock cachedBlock;
@@ -24,8 +25,18 @@ final class BlockNodeCache {
     if (!block.equals(cachedBlock)) {
       cachedBlock = block;
       nodes = new Hash[2 * (int) (block.getEnd() - block.getStart())];
+      loadSubtreeRoots(block);
     }
     return computeNode(block, level, index);
+  }
+
+  /** No scrub compares the roots with the entries, so wrong ones are recomputed instead of used. */
+  private void loadSubtreeRoots(StoredBlock block) {
+    List<Hash> roots = block.hasWrongSubtreeRoots() ? List.of() : block.getSubtreeRoots();
+    for (int index = 0; index < roots.size(); index++) {
+      int slotsPerRoot = nodes.length / roots.size();
+      nodes[index * slotsPerRoot + slotsPerRoot / 2 - 1] = roots.get(index);
+    }
   }
 
   private Hash computeNode(StoredBlock block, int level, long index) {

@@ -23,6 +23,7 @@ final class DerivedDataVerifier {
 
   void verifyBlock(StoredBlock block, int frameBytes) {
     if (block.getEnd() > LAYOUT.getBlockEnd(block.getStart())
+        || block.hasWrongSubtreeRoots()
         || !Arrays.equals(
             StoredBlock.computeNodes(LAYOUT, block.getEntries(), frontier), block.getNodes())) {
       throw new VerificationException(

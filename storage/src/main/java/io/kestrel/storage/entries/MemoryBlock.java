@@ -8,6 +8,7 @@ import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.MerkleFrontier;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,7 +113,9 @@ final class MemoryBlock implements MerkleFrontier.NodeListener {
 
   /** Bounds what {@link #createFrame} encodes. Its other fields are shorter than a hash. */
   int getMaxEncodedBytes() {
-    return entries.getSize() + (layout.segmentLevel() - layout.blockLevel() + 2) * Hash.SIZE;
+    return entries.getSize()
+        + SubtreeRoots.computeEncodedBytes(layout)
+        + (layout.segmentLevel() - layout.blockLevel() + 2) * Hash.SIZE;
   }
 
   /** Passes the entry at {@code position} without copying it, and returns its length. */
@@ -147,8 +150,9 @@ final class MemoryBlock implements MerkleFrontier.NodeListener {
    * Returns the positions {@code [rangeStart, rangeEnd)} in the encoding of a {@link StoredBlock}.
    */
   Encodable createFrame(long rangeStart, long rangeEnd) {
+    SubtreeRoots roots = copySubtreeRoots(rangeStart, rangeEnd);
     if (encoding != null && rangeStart == start && rangeEnd == encoding.getEnd()) {
-      return new StoredBlock(encoding, copyStoredNodes(rangeEnd));
+      return new StoredBlock(roots, encoding, copyStoredNodes(rangeEnd));
     }
     int firstIndex = (int) (rangeStart - start);
     int[] lengths = Arrays.copyOfRange(entryLengths, firstIndex, (int) (rangeEnd - start));
@@ -158,8 +162,26 @@ final class MemoryBlock implements MerkleFrontier.NodeListener {
     }
     return writer ->
         EntryBlock.writeBitPacked(
-                writer, rangeStart, entries.getBuffer(), entryOffsets[firstIndex], offsets, lengths)
+                writer.write(roots),
+                rangeStart,
+                entries.getBuffer(),
+                entryOffsets[firstIndex],
+                offsets,
+                lengths)
             .writeRaw(copyStoredNodes(rangeEnd));
+  }
+
+  /** A block that is too large for packing has none: a reader verifies it from its first byte. */
+  private SubtreeRoots copySubtreeRoots(long rangeStart, long rangeEnd) {
+    if (rangeEnd - rangeStart != entryLengths.length
+        || entries.getSize() > EntryBlock.MAX_DECOMPRESSED_BYTES) {
+      return SubtreeRoots.NONE;
+    }
+    int level = SubtreeRoots.computeLevel(layout);
+    return new SubtreeRoots(
+        LongStream.range(rangeStart >>> level, rangeEnd >>> level)
+            .mapToObj(index -> getNode(level, index))
+            .toList());
   }
 
   private int getEntryOffset(long position) {

@@ -235,6 +235,7 @@ public final class SealedSegmentReader implements ArchiveStore.Segment {
     if (!subtree
             .getRoot()
             .equals(index.getNode(layout.blockLevel(), block.getStart() >>> layout.blockLevel()))
+        || block.hasWrongSubtreeRoots()
         || !Arrays.equals(block.getNodes(), expectedNodes.toByteArray())) {
       throw createFailure(
           segment,

@@ -7,7 +7,7 @@ import io.kestrel.core.store.PositionRange;
  * another than {@link #DEFAULT}, to reach segment boundaries with few entries.
  *
  * @param blockLevel a block, the unit of a read and of a checksum, has up to 2^blockLevel entries.
- *     Merkle nodes below this level are not stored.
+ *     Of the Merkle nodes below this level, only {@link SubtreeRoots} are stored.
  * @param segmentLevel a segment has 2^segmentLevel entries
  */
 public record SegmentLayout(int blockLevel, int segmentLevel) {

@@ -8,6 +8,7 @@ import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.merkle.MerkleFrontier;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 final class StoredBlock implements Encodable {
+  private final SubtreeRoots subtreeRoots;
   private final EntryBlock content;
 
   /** The Merkle nodes, from the block level up, that the entries complete. */
@@ -23,6 +25,11 @@ final class StoredBlock implements Encodable {
   private @Nullable PackedEntries entries;
 
   StoredBlock(EntryBlock content, byte[] nodes) {
+    this(SubtreeRoots.NONE, content, nodes);
+  }
+
+  StoredBlock(SubtreeRoots subtreeRoots, EntryBlock content, byte[] nodes) {
+    this.subtreeRoots = subtreeRoots;
     this.content = content;
     this.nodes = nodes;
   }
@@ -34,7 +41,10 @@ final class StoredBlock implements Encodable {
   }
 
   static StoredBlock decode(ByteReader reader) {
-    return new StoredBlock(EntryBlock.decode(reader), reader.readRaw(reader.getRemaining()));
+    return new StoredBlock(
+        SubtreeRoots.decodeOptional(reader),
+        EntryBlock.decode(reader),
+        reader.readRaw(reader.getRemaining()));
   }
 
   /** Appends {@code entries} to {@code frontier}, and returns the nodes that their frame stores. */
@@ -55,7 +65,7 @@ final class StoredBlock implements Encodable {
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.write(content).writeRaw(nodes);
+    writer.write(subtreeRoots).write(content).writeRaw(nodes);
   }
 
   EntryBlock getContent() {
@@ -64,6 +74,20 @@ final class StoredBlock implements Encodable {
 
   byte[] getNodes() {
     return nodes;
+  }
+
+  /** Returns the roots of equal subtrees that cover the block, or none. They are not verified. */
+  List<Hash> getSubtreeRoots() {
+    return subtreeRoots.roots();
+  }
+
+  /** Returns whether the frame has subtree roots that do not lead to its own first node. */
+  boolean hasWrongSubtreeRoots() {
+    return !getSubtreeRoots().isEmpty()
+        && (nodes.length < Hash.SIZE
+            || Integer.bitCount(content.getEntryCount()) != 1
+            || getSubtreeRoots().size() > content.getEntryCount()
+            || !subtreeRoots.computeBlockRoot().equals(Hash.copyFrom(nodes, 0)));
   }
 
   long getStart() {
