@@ -28,7 +28,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -58,8 +57,7 @@ final class SegmentFiles implements AutoCloseable {
   private final SegmentLayout layout;
   private final DiskLoad diskLoad;
   private final NavigableMap<Long, SegmentFile> filesByStart = new ConcurrentSkipListMap<>();
-  private final LruCache<SegmentFile, SegmentIndex> sealedIndexes =
-      new LruCache<>(MAX_CACHED_INDEXES);
+  private final SealedIndexCache sealedIndexes;
   private final NavigableSet<Long> detachedStarts = new ConcurrentSkipListSet<>();
   private final Set<String> damagedNames = ConcurrentHashMap.newKeySet();
   private final Queue<SegmentFile> cachedFiles = new ArrayDeque<>();
@@ -81,6 +79,7 @@ final class SegmentFiles implements AutoCloseable {
     this.diskLoad = diskLoad;
     this.directory = directory;
     this.layout = layout;
+    sealedIndexes = new SealedIndexCache(layout, MAX_CACHED_INDEXES);
     SegmentFile.listSealedFiles(directory).forEach(file -> filesByStart.put(file.start(), file));
     detachedStarts.addAll(FileNames.listNumbers(directory, DETACHED_SUFFIX));
     damagedNames.addAll(directory.listFiles(DAMAGED_SUFFIX));
@@ -128,18 +127,21 @@ final class SegmentFiles implements AutoCloseable {
     List<StoredBlock> blocks =
         readFromFile(
             position,
-            (file, index) ->
-                readBlockFrames(
-                    file,
-                    index.findBlocks(position, end, Math.min(maxBytes, MAX_READ_BYTES)),
-                    allocator));
+            file -> {
+              BlockLocation location =
+                  queryIndex(
+                      file,
+                      index -> index.findBlocks(position, end, Math.min(maxBytes, MAX_READ_BYTES)));
+              return location == null ? null : readBlockFrames(file, location, allocator);
+            });
     return blocks == null ? List.of() : blocks;
   }
 
   /** Returns a node between the block level and the segment level, or null if it is missing. */
   @Nullable Hash findNode(int level, long index) {
     long position = SegmentLayout.getLastPosition(level, index);
-    return readFromFile(position, (_, segmentIndex) -> segmentIndex.getNode(level, index));
+    return readFromFile(
+        position, file -> queryIndex(file, segmentIndex -> segmentIndex.getNode(level, index)));
   }
 
   /** Returns the positions below {@code size} that no file holds, split at segment boundaries. */
@@ -247,7 +249,7 @@ final class SegmentFiles implements AutoCloseable {
     synchronized (getSegmentLock(position)) {
       SegmentFile file = findFile(position);
       if (file != null && file.writer() == null) {
-        sealedIndexes.remove(file);
+        sealedIndexes.removeIndex(file);
         directory.evictFromCache(file.getName());
       }
     }
@@ -346,7 +348,7 @@ final class SegmentFiles implements AutoCloseable {
       writer.appendIndex();
       SegmentFile sealed = new SegmentFile(file.start(), file.end(), null);
       directory.rename(file.getName(), sealed.getName());
-      sealedIndexes.put(sealed, writer.getIndex());
+      sealedIndexes.putIndex(sealed, writer.getIndex());
       filesByStart.put(file.start(), sealed);
       limitPageCache(sealed);
     }
@@ -384,20 +386,19 @@ final class SegmentFiles implements AutoCloseable {
   }
 
   /** Applies {@code reader}, which returns null for damage, to the file with {@code position}. */
-  private <T> @Nullable T readFromFile(
-      long position, BiFunction<SegmentFile, SegmentIndex, @Nullable T> reader) {
+  private <T> @Nullable T readFromFile(long position, Function<SegmentFile, @Nullable T> reader) {
     SegmentFile file = findFile(position);
     if (file == null) {
       return null;
     }
-    T value = readOnce(file, reader);
+    T value = reader.apply(file);
     if (value != null) {
       return value;
     }
     // The file may have been renamed meanwhile. Under the lock, a failure can only be damage.
     synchronized (getSegmentLock(position)) {
       file = findFile(position);
-      value = file == null ? null : readOnce(file, reader);
+      value = file == null ? null : reader.apply(file);
       if (file != null && value == null) {
         quarantineFile(file);
       }
@@ -405,24 +406,23 @@ final class SegmentFiles implements AutoCloseable {
     }
   }
 
-  private <T> @Nullable T readOnce(
-      SegmentFile file, BiFunction<SegmentFile, SegmentIndex, @Nullable T> reader) {
-    SegmentIndex index = file.writer() != null ? file.writer().getIndex() : loadSealedIndex(file);
-    return index == null ? null : reader.apply(file, index);
-  }
-
-  private @Nullable SegmentIndex loadSealedIndex(SegmentFile file) {
-    SegmentIndex index = sealedIndexes.get(file);
-    if (index != null) {
-      return index;
+  /** Applies {@code query}, which reads only memory. Returns null if the index is damaged. */
+  private <T> @Nullable T queryIndex(SegmentFile file, Function<SegmentIndex, T> query) {
+    if (file.writer() != null) {
+      return query.apply(file.writer().getIndex());
+    }
+    T value = sealedIndexes.queryIndex(file, query);
+    if (value != null) {
+      return value;
     }
     try (DiskFile diskFile = directory.openForReading(file.getName())) {
       ByteReader frame = diskFile == null ? null : SegmentTrailer.readIndexFrame(diskFile);
-      if (frame != null) {
-        index = SegmentIndex.decode(frame, layout, file.start());
-        sealedIndexes.put(file, index);
+      if (frame == null) {
+        return null;
       }
-      return index;
+      SegmentIndex index = SegmentIndex.decode(frame, layout, file.start());
+      sealedIndexes.putIndex(file, index);
+      return query.apply(index);
     }
   }
 
@@ -446,7 +446,7 @@ final class SegmentFiles implements AutoCloseable {
   }
 
   private void closeFile(SegmentFile file) {
-    sealedIndexes.remove(file);
+    sealedIndexes.removeIndex(file);
     if (file.writer() != null) {
       file.writer().close();
     }

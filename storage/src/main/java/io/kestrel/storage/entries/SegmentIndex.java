@@ -21,7 +21,7 @@ final class SegmentIndex implements Encodable {
   record BlockLocation(long fileOffset, int length) {}
 
   private final SegmentLayout layout;
-  private final long start;
+  private long start;
   private final ByteWriter blockRecords = new ByteWriter();
   private final ByteWriter nodes = new ByteWriter();
 
@@ -72,6 +72,15 @@ final class SegmentIndex implements Encodable {
         .writeByte(VERSION)
         .writeBytes(blockRecords.toByteArray())
         .writeBytes(nodes.toByteArray());
+  }
+
+  /** Replaces the content with that of {@code source}, to which no block is added any more. */
+  synchronized void copyFrom(SegmentIndex source) {
+    start = source.start;
+    blockRecords
+        .reset()
+        .writeRaw(source.blockRecords.getBuffer(), 0, source.blockRecords.getSize());
+    nodes.reset().writeRaw(source.nodes.getBuffer(), 0, source.nodes.getSize());
   }
 
   synchronized void addBlock(long end, long endOffset, byte[] blockNodes) {
