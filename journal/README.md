@@ -153,6 +153,9 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The CPU time of the peak](cpu-at-peak.md)
 - [Accounting for 12 cores](cpu-accounting.md)
 - [Where the time goes](where-time-goes.md)
+- [10,000 banks with a connection each](bank-processes.md)
+- [Executing reservations, answers and groups from their bytes](settlement-from-bytes.md)
+- [What filled the old generation](flat-memory.md)
 - [JVM start](jvm-start.md)
 - [The start of a command](cli-start.md)
 - [Each feature through each interface](interface-timings.md)
