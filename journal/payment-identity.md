@@ -53,7 +53,7 @@ A resend under a key that only a duplicate has needs a further entry. One call f
 
 ## A CSV `id` and a `TxId` stay different identifiers
 
-One text as a row's `id` and as a `TxId` is two payments. A row's alternate ID is free, so it could carry the `TxId`'s key, as `--id` does. That was rejected:
+One text as a row's `id` and as a `TxId` is two payments, unless it [spells a UUID](uuid-spellings.md). A row's alternate ID is free, so it could carry the `TxId`'s key, as `--id` does. That was rejected:
 
 - **It would lose payments.** The two come from different systems of a bank, and both are often counters. Row `1001` and `TxId` `1001` with equal accounts and amount would be one payment, and the second would be reported as settled without moving money. With other content, the conflict would use up a UETR.
 - **It cannot be exact.** An `id` ignores letter case and leading zeros, and a `TxId` does not. The rows `pay-1` and `PAY-1` are one payment, which would have to be the `TxId`s `pay-1` and `PAY-1`, which are two. The derivations cannot change, since old files must still collide.

@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.BankNetwork;
 import io.kestrel.cli.CommandResult;
+import io.kestrel.client.BankClient;
+import io.kestrel.client.ClientSettings;
 import io.kestrel.client.PaymentKeys;
+import io.kestrel.client.RegionConnection;
+import io.kestrel.command.profile.ClientProfile;
 import io.kestrel.gateway.ModelMachine.Interface;
 import io.kestrel.gateway.ModelPayment.Answer;
 import io.kestrel.gateway.ModelPayment.Form;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.directory.AgentId;
 import io.kestrel.protocol.transfer.KeyPolicy;
+import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.support.Json;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -30,6 +35,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -210,6 +216,32 @@ class PaymentSequenceModelTest {
           UUID.randomUUID(),
           UuidSpelling.RELEASED_TX_ID,
           UuidSpelling.SDK_ID);
+
+      assertThat(readFeed(bankNetwork))
+          .filteredOn(entry -> entry.path("result").asString("").equals("ok"))
+          .hasSize(1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "See journal/uuid-spellings.md.", withExceptions = AssertionError.class)
+  void overlappingCallsWithThreeKeysPayOnce(@TempDir Path directory) throws Exception {
+    try (BankNetwork bankNetwork =
+        new BankNetwork(directory, Collections.nCopies(2, BankNetwork.FIRST_REGION))) {
+      ClientProfile profile = ClientProfile.read(bankNetwork.getProfileFile(1));
+      try (RegionConnection connection = profile.openConnection(ClientSettings.DEFAULT)) {
+        BankClient bank = connection.openBank(1, 0, profile.readSigner());
+        Transfer byUuid = new Transfer(UUID.randomUUID(), 100, 200, 1, "EUR", new byte[0]);
+        String digits = byUuid.id().toString().replace("-", "");
+        Transfer byTxId =
+            byUuid
+                .withId(UUID.randomUUID())
+                .withAlternateId(PaymentKeys.deriveFromTransactionId(digits));
+
+        CompletableFuture.allOf(
+                bank.submitWithSpellings(byUuid, null), bank.submitWithSpellings(byTxId, digits))
+            .join();
+      }
 
       assertThat(readFeed(bankNetwork))
           .filteredOn(entry -> entry.path("result").asString("").equals("ok"))
