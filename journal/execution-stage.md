@@ -46,6 +46,10 @@ Step 1 does not wait for cuts that arrive later. The snapshot was certified befo
 
 **Cuts in flight during the restore.** One option kept those above the snapshot, and matched each cut with its parent. Ordering would then have to work out which of its cuts get a result. Instead, each cut carries the number of restores that ordering has seen. Execution discards the others, and ordering starts again from the snapshot.
 
+**A pending installation reached ordering up to 100 ms late.** It travelled with the periodic refresh of the view. In `RegionReturnTest.leaderInstallsItsFollowersSnapshotIfItsOwnSourceIsSlow`,
+the leader's poll at 73.20 s found its followers' snapshot, and at 73.26 s it proposed [imports below it](bugs/snapshot-rejects-leaders-imports.md). Execution now sends a view as soon as a snapshot is certified, if the status has changed.
+The view of the restore also still showed the installation as pending, which blocked the leader until the next view. The installation now ends before that view is built.
+
 ## Replay and offline tools
 
 They use the same classes and messages. Before the stages start, one thread delivers all messages after each log record. The pause for a disk's backlog is set only after the replay, since no timer runs during it.

@@ -71,8 +71,8 @@ public final class CutResultPublisher implements ExecutionListener {
   }
 
   /**
-   * Publishes a change of the coverage or the history status, which need no cut. Called
-   * periodically, between cuts.
+   * Publishes a change of the coverage or the history status, which need no cut. Called between
+   * cuts.
    */
   public void refreshView() {
     if (lastView == null || ordering.isFull()) {

@@ -115,6 +115,9 @@ final class ExecutionStage {
             });
     scheduler.schedulePeriodically(Scheduler.TICK_NANOS, resultPublisher::refreshView);
 
+    // Until the next tick, a leader could propose imports below its followers' snapshot.
+    sync.setCertifiedSnapshotListener(resultPublisher::refreshView);
+
     dispatcher.addRoute(
         StageId.EXECUTION, Topic.STATE_REPORTS, Senders.KNOWN_PEERS, divergence::onMessage);
     for (Topic topic : List.of(Topic.SYNC, Topic.BULK_SYNC)) {

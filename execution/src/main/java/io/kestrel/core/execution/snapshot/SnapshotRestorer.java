@@ -136,10 +136,11 @@ public final class SnapshotRestorer {
                     chains ->
                         chains.listOwnKeys(snapshot.point(), HistoryIndexer.MAX_SKIPPED_KEY_COUNT),
                     ownKeys -> {
+                      // First, so that the view of the restore shows no pending installation.
+                      onFinished.run();
                       if (snapshot.sequence() > schedule.getSequence()) {
                         restoreSnapshot(snapshot, manifest, ownKeys);
                       }
-                      onFinished.run();
                     }));
   }
 

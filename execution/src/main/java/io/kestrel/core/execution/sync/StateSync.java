@@ -5,6 +5,7 @@ import io.kestrel.core.archive.ArchiveSync;
 import io.kestrel.core.execution.CutExecutor;
 import io.kestrel.core.execution.ExecutionListener;
 import io.kestrel.core.execution.snapshot.CatchUp;
+import io.kestrel.core.execution.snapshot.CertifiedSnapshot;
 import io.kestrel.core.execution.snapshot.SnapshotArchive;
 import io.kestrel.core.execution.snapshot.SnapshotFetcher;
 import io.kestrel.core.execution.snapshot.SnapshotLocator;
@@ -133,6 +134,7 @@ public final class StateSync implements ExecutionListener {
   private final PendingRegionConnector pendingRegionConnector;
   private final ClusterIdMonitor clusterIdMonitor;
 
+  private Runnable certifiedSnapshotListener = () -> {};
   private long previousCutLedgerSize;
   private long lastCutMillis;
   private boolean diverged;
@@ -253,7 +255,7 @@ public final class StateSync implements ExecutionListener {
             importer,
             client,
             environment.network(),
-            catchUp::onCertified);
+            this::onSnapshotCertified);
     handover =
         new HistoryHandover(
             settings.clusterId(),
@@ -323,6 +325,11 @@ public final class StateSync implements ExecutionListener {
   /** Reports each durable snapshot, whether taken, restored or installed, with its point. */
   public void addSnapshotListener(BiConsumer<SnapshotManifest, ExecutionPoint> listener) {
     archive.addListener(listener);
+  }
+
+  /** Reports each certified snapshot ahead of this replica, once the history status reflects it. */
+  public void setCertifiedSnapshotListener(Runnable listener) {
+    certifiedSnapshotListener = listener;
   }
 
   public SnapshotFetcher getSnapshotFetcher() {
@@ -471,6 +478,11 @@ public final class StateSync implements ExecutionListener {
     throttle.restart();
     entryBackfill.onRestored(/* isRegionWide= */ indexer.hasCoveredGaps());
     proofBackfill.onRestored();
+  }
+
+  private void onSnapshotCertified(CertifiedSnapshot certified) {
+    catchUp.onCertified(certified);
+    certifiedSnapshotListener.run();
   }
 
   private void runTick() {
