@@ -12,7 +12,6 @@ import io.kestrel.core.stage.PeerTable;
 import io.kestrel.core.stage.StagePort;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.batch.Payload;
-import io.kestrel.protocol.runtime.Scheduler;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -50,10 +49,9 @@ public final class PeerPublisher implements ChainListener {
   }
 
   /** Sends the first snapshot. Called after the replay of the log, and before execution starts. */
-  public void start(Scheduler scheduler) {
+  public void start() {
     isStarted = true;
     publishSnapshot();
-    scheduler.schedulePeriodically(Scheduler.TICK_NANOS, this::publishSnapshot);
   }
 
   @Override
@@ -68,7 +66,8 @@ public final class PeerPublisher implements ChainListener {
     }
   }
 
-  private void publishSnapshot() {
+  /** Called at every tick. */
+  public void publishSnapshot() {
     if (execution.isFull()) {
       return;
     }

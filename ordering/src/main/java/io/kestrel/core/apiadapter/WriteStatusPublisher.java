@@ -53,11 +53,6 @@ public final class WriteStatusPublisher implements ChainListener {
     this.pacer = pacer;
   }
 
-  public void start() {
-    publishStatus();
-    scheduler.schedulePeriodically(Scheduler.TICK_NANOS, this::publishStatus);
-  }
-
   /** While {@code draining}, clients are asked to send new calls to other voters. */
   public void setDraining(boolean draining) {
     isDraining = draining;
@@ -82,7 +77,8 @@ public final class WriteStatusPublisher implements ChainListener {
     }
   }
 
-  private void publishStatus() {
+  /** Called at every tick, and at each change that clients must learn at once. */
+  public void publishStatus() {
     isDue = isInFlight;
     if (isInFlight) {
       return;

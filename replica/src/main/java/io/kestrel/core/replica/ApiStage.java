@@ -135,7 +135,7 @@ final class ApiStage {
   /** Delivers the recovered state at once, since a session may open before any message runs. */
   void start() {
     viewPublisher.publishView();
-    statusPublisher.start();
+    statusPublisher.publishStatus();
     links.deliverPending();
     service.start();
   }

@@ -7,7 +7,6 @@ import io.kestrel.core.health.HealthMonitor;
 import io.kestrel.core.proposal.LocalAgreement;
 import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.runtime.Environment;
-import io.kestrel.protocol.runtime.Scheduler;
 import java.util.Locale;
 
 /**
@@ -46,10 +45,6 @@ final class DrainController {
     this.environment = environment;
   }
 
-  void start() {
-    environment.scheduler().schedulePeriodically(Scheduler.TICK_NANOS, this::onTick);
-  }
-
   void drainForShutdown() {
     setReason(Reason.SHUTDOWN);
   }
@@ -63,7 +58,7 @@ final class DrainController {
             || api.isServingSubmissions());
   }
 
-  private void onTick() {
+  void onTick() {
     if (reason == Reason.SHUTDOWN) {
       return;
     }

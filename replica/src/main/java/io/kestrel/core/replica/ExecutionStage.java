@@ -17,7 +17,6 @@ import io.kestrel.core.stage.StageLinks;
 import io.kestrel.core.stage.StagePort;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.sync.request.KnownPeers;
-import io.kestrel.protocol.runtime.Scheduler;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -31,7 +30,6 @@ final class ExecutionStage {
 
   private final ReplicatedState state;
   private final ReplicaStorage storage;
-  private final Scheduler scheduler;
   private final KnownPeers peers;
   private final StagePort<PeerControl> peerControl;
   private final StagePort<Consumer<PeerSnapshot>> peerSnapshots;
@@ -44,7 +42,6 @@ final class ExecutionStage {
     this.state = state;
     this.stopApi = stopApi;
     this.storage = context.storage();
-    this.scheduler = environment.scheduler();
     StageLinks links = context.links();
     peerControl =
         links.createPort("peer_control", StageId.EXECUTION, StageId.ORDERING, Long.MAX_VALUE);
@@ -113,7 +110,8 @@ final class ExecutionStage {
               ordering.onCutResult(result);
               peerPublisher.publishChangedPeers();
             });
-    scheduler.schedulePeriodically(Scheduler.TICK_NANOS, resultPublisher::refreshView);
+    sync.addTickListener(resultPublisher::refreshView);
+    sync.addTickListener(statusPublisher::publishStatus);
 
     // Until the next tick, a leader could propose imports below its followers' snapshot.
     sync.setCertifiedSnapshotListener(resultPublisher::refreshView);
@@ -137,7 +135,6 @@ final class ExecutionStage {
     sync.start();
     divergence.start();
     statusPublisher.publishStatus();
-    scheduler.schedulePeriodically(Scheduler.TICK_NANOS, statusPublisher::publishStatus);
   }
 
   /**

@@ -40,6 +40,7 @@ import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.genesis.Topology;
+import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -205,11 +206,11 @@ public final class Replica {
     execution.sync.restoreNewestSnapshot();
     state.pipeline.replayLog();
     ordering.start();
-    peerPublisher.start(environment.scheduler());
+    peerPublisher.start();
     links.deliverPending();
     execution.start();
     api.start();
-    drain.start();
+    environment.scheduler().schedulePeriodically(Scheduler.TICK_NANOS, this::onTick);
     // A replica that is still diverged after a repair stops before it votes or answers.
     links.deliverPending();
     links.start(stage -> runtimes.apply(stage).inbox());
@@ -322,6 +323,12 @@ public final class Replica {
         "balance_index",
         Math.max(0, state.views.getLedger().getSize() - balanceIndex.getIndexedSize()));
     return depths;
+  }
+
+  private void onTick() {
+    drain.onTick();
+    peerPublisher.publishSnapshot();
+    api.statusPublisher.publishStatus();
   }
 
   private void stopAnswering() {

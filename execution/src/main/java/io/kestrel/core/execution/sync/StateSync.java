@@ -72,6 +72,7 @@ import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -102,6 +103,7 @@ public final class StateSync implements ExecutionListener {
 
   private final CutExecutor executor;
   private final Scheduler scheduler;
+  private final List<Runnable> tickListeners = new ArrayList<>();
   private final Diagnostics diagnostics;
   private final SyncClient client;
   private final SyncServer server;
@@ -319,7 +321,17 @@ public final class StateSync implements ExecutionListener {
     segmentEndCheck.start();
     runCertifier.start();
     scheduler.schedule(0, this::runTick);
-    scheduler.schedulePeriodically(TICK_NANOS, this::runTick);
+    scheduler.schedulePeriodically(
+        TICK_NANOS,
+        () -> {
+          runTick();
+          tickListeners.forEach(Runnable::run);
+        });
+  }
+
+  /** Runs {@code listener} after each tick, which can change the status and the coverage. */
+  public void addTickListener(Runnable listener) {
+    tickListeners.add(listener);
   }
 
   /** Reports each durable snapshot, whether taken, restored or installed, with its point. */
