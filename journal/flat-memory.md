@@ -31,3 +31,8 @@ Memory outside the heap was not examined.
 | --- | --- | --- | --- | --- |
 | before, 300 s | 0.4 to 0.9 | 2, of 167 and 205 ms, in the 3 replicas that were not inspected | 16 to 24 | 722 to 775 |
 | pages moved back, 600 s | 0.05 to 0.09 until 420 s; then 0.3 to 0.6 | 0 | 12 to 13 | 683 to 793 |
+| indexes reused too, the first 495 s | 0.03 to 0.08 between the steps, also after 420 s | 0 | not computed | 714 to 732 |
+
+**Full collections are rarer, and not gone.** The last run shared its cores with builds and tests, and had two or three steps of 10 to 50 MB per replica. One of 25 MB came at about 480 s in all four.
+Their cause was not traced: a snapshot that stays unreleased for 15 young collections would give such a step. The steady remainder includes buffers of 0.4 to 0.9 MB and arrays of 6 to 13 KB, whose owners were not found.
+By extrapolation it alone reaches the limit after 30 to 90 minutes. No hour was run.
