@@ -37,3 +37,11 @@ and a stage has its own, separately drawn cost.
 **What the simulator cannot show.** A task is atomic there. On real threads, a reader of the entry or ID store can see half of a cut. Workers always could, so the stores were thread-safe already; readers must bound what they read by their own view.
 
 **Every seed was redrawn.** The queues alone, with no change of logic, failed 7 of 3,029 simulated tests, and two expected failures passed. Those tests had depended on their draw.
+
+## Timers on a saturated core
+
+`CpuShortageTest` gives each event 4 ms of one core, and forbids a change of coordinator. Of 40 seeds, 1 failed before the stages and 4 after.
+
+- Four publishers each had a timer of their own, which is 16% of that core. They now run in ticks that existed before, and 1 of 40 failed.
+- In that seed the coordinator changed its leader just after the start. Its first cut had already covered the others' batches when they complained, 20 to 115 ms after the timeout.
+  A cut that only awaits its acceptances now has half a timeout for them, since a new term would take longer.

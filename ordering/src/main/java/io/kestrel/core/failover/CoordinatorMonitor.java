@@ -87,6 +87,9 @@ public final class CoordinatorMonitor implements ChainListener {
   private long lastOrderedHeight;
   private long lastOrderedNanos;
 
+  /** The last tick at which no cut of the coordinator covered the oldest unordered batch. */
+  private long lastUncoveredNanos;
+
   /** The age of the oldest unordered batch at the last tick. */
   private long lastUnorderedNanos;
 
@@ -212,6 +215,9 @@ public final class CoordinatorMonitor implements ChainListener {
       return;
     }
     MergeFields merge = chain.getTip().header().merge();
+    if (!coversUnorderedBatch(MergeRules.getCoordinatorId(topology, merge.term()))) {
+      lastUncoveredNanos = nowNanos;
+    }
     sampleClusters(chain, topology, nowNanos);
     if (nowNanos < nextComplaintNanos) {
       return;
@@ -300,7 +306,7 @@ public final class CoordinatorMonitor implements ChainListener {
     long ageNanos = dispatcher.getUncommittedNanos();
     if (ageNanos > timeoutNanos
         && !hasMajority(
-            clusterId -> isHeard(clusterId, ageNanos / 2) && importsUnorderedBatch(clusterId))) {
+            clusterId -> isHeard(clusterId, ageNanos / 2) && coversUnorderedBatch(clusterId))) {
       // No term can start, and a request outlasts a short outage. Once the majority returns, the
       // coordinator gets half of the timeout.
       timeoutStartNanos = nowNanos - timeoutNanos / 2;
@@ -311,7 +317,11 @@ public final class CoordinatorMonitor implements ChainListener {
         Math.min(ageNanos, nowNanos - Math.max(termStartNanos, timeoutStartNanos));
     // A backlog that still drains is overload, which a change of coordinator would only add to.
     boolean draining = nowNanos - lastOrderedNanos < timeoutNanos - ORDERING_DELAY_NANOS;
-    if (unorderedNanos > (draining ? BACKLOG_TIMEOUT_COUNT * timeoutNanos : timeoutNanos)
+    // A late cut that only awaits its acceptances commits sooner than a new term would.
+    boolean awaitsAcceptances =
+        lastUncoveredNanos < nowNanos && nowNanos - lastUncoveredNanos < timeoutNanos / 2;
+    if (unorderedNanos
+            > (draining || awaitsAcceptances ? BACKLOG_TIMEOUT_COUNT * timeoutNanos : timeoutNanos)
         || (termStarted
             && isFailing(MergeRules.getCoordinatorId(topology, currentTerm), nowNanos))) {
       for (long term = currentTerm + 1; term <= currentTerm + clusterCount; term++) {
@@ -355,14 +365,10 @@ public final class CoordinatorMonitor implements ChainListener {
     return lastDeliveryNanos.applyAsLong(clusterId) > scheduler.getMonotonicNanos() - periodNanos;
   }
 
-  private boolean importsUnorderedBatch(int clusterId) {
-    return chains
-            .getChain(clusterId)
-            .getTip()
-            .header()
-            .imports()
-            .getHeight(chains.getOwnClusterId())
-        > lastOrderedHeight;
+  private boolean coversUnorderedBatch(int clusterId) {
+    Chain chain = chains.findChain(clusterId);
+    return chain != null
+        && chain.getTip().header().getCoveredHeight(chains.getOwnClusterId()) > lastOrderedHeight;
   }
 
   private boolean isFarBehind(BatchHeader header, long nowNanos) {
