@@ -13,3 +13,14 @@ Learning each region's offset from the smallest observed age was rejected: durin
 **What remains.** A chain whose time is ahead still looks current while it is behind. Those runs caught up before and after the fix.
 
 **Test.** `PartialPartitionTest`, with three skews.
+
+## The bound was too loose for a returning region
+
+**Symptom.** With the third region's clocks behind, the test failed after the replica was split into stages. The first guess, a stale view between them, was wrong: 2 of 12 seeds fail on 0.5.0 (2cd58094) too.
+
+**Cause.** The age of the imported own batch includes a round trip, and the wait for the next own batch. A returning region only sends heartbeats, so that age was 460 to 1,630 ms for a current chain, against a limit of 770 ms.
+The third region's chain looked old for up to 2.4 s after it had caught up. Its relay reported a full link for as long, which limited each fetch to 64 batches, about what the coordinator's chain grew by meanwhile.
+
+**Fix.** If the timestamp is more than half a lease older than that bound allows, the bound may reach a whole lease. With correct clocks, that needs a chain whose time is behind.
+
+**Result.** With that skew, 24 of 24 seeds pass, where 10 of 12 did. So do 60 runs of the test's other four cases. The test has two more seeds.

@@ -73,23 +73,33 @@ final class ExchangeTiming {
   /**
    * Returns whether {@code header} is less than half a lease old. Its timestamp tells that only if
    * two regions' clocks agree, so the batch of the own chain that it imports bounds its age too.
+   * That bound includes a round trip and up to a heartbeat of the own chain. It may therefore reach
+   * a whole lease if it refutes the timestamp, since no other measure is left then.
    */
   boolean isRecent(BatchHeader header) {
     long maxAgeNanos = policy.leaseNanos() / 2 + policy.jitterNanos();
-    long ageMillis = scheduler.getWallClockMillis() - header.timestampMillis();
-    return TimeUnit.MILLISECONDS.toNanos(ageMillis) < maxAgeNanos
-        || importsRecentOwnBatch(header, maxAgeNanos);
+    long clockAgeNanos =
+        TimeUnit.MILLISECONDS.toNanos(scheduler.getWallClockMillis() - header.timestampMillis());
+    if (clockAgeNanos < maxAgeNanos) {
+      return true;
+    }
+    long importAgeNanos = getOwnImportAgeNanos(header);
+    boolean isTimestampRefuted = clockAgeNanos - policy.leaseNanos() / 2 > importAgeNanos;
+    return importAgeNanos < maxAgeNanos + (isTimestampRefuted ? policy.leaseNanos() / 2 : 0);
   }
 
-  private boolean importsRecentOwnBatch(BatchHeader header, long maxAgeNanos) {
+  /** Returns the age of the own batch that {@code header} imports, or {@link Long#MAX_VALUE}. */
+  private long getOwnImportAgeNanos(BatchHeader header) {
     Chain own = chains.findOwnChain();
     long height = header.imports().getHeight(chains.getOwnClusterId());
+    long nowNanos = scheduler.getMonotonicNanos();
     // A replica that lags or has just started receives old batches of its own chain.
     return own != null
-        && scheduler.getMonotonicNanos() - startNanos > policy.leaseNanos()
-        && own.holdsHeight(height)
-        && scheduler.getMonotonicNanos() - own.getLink(height).getArrivalNanos() < maxAgeNanos
-        && !lag.isLagging();
+            && nowNanos - startNanos > policy.leaseNanos()
+            && own.holdsHeight(height)
+            && !lag.isLagging()
+        ? nowNanos - own.getLink(height).getArrivalNanos()
+        : Long.MAX_VALUE;
   }
 
   /** Returns the coordinator's chain if it is current, and is not {@code chain}. */

@@ -16,7 +16,15 @@ class PartialPartitionTest {
 
   /** Links that work for a moment leave claims of peers that then answer no fetch. */
   @ParameterizedTest
-  @CsvSource({"1, 0, 0, 0", "2, 500, 0, 0", "1, 0, 2, 60", "1, 0, 2, -60", "1, 0, 1, -60"})
+  @CsvSource({
+    "1, 0, 0, 0",
+    "2, 500, 0, 0",
+    "1, 0, 2, 60",
+    "1, 0, 2, -60",
+    "1, 0, 1, -60",
+    "4, 0, 1, -60",
+    "6, 0, 1, -60"
+  })
   void regionCatchesUpThroughAThirdRegion(
       long seed, long fullyConnectedMillis, int skewedClusterId, long skewSeconds) {
     ExchangeScenario scenario = new ExchangeScenario(SimulationSettings.create(seed, 4, 4, 4));
