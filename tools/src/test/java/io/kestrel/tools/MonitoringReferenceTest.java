@@ -21,7 +21,18 @@ class MonitoringReferenceTest {
 
   @Test
   void listsExactlyTheEventsOfAReplica() throws IOException {
-    String source = readSource("consensus", "core", "storage", "server");
+    String source =
+        readSource(
+            "consensus",
+            "core",
+            "ordering",
+            "sync",
+            "archive",
+            "execution",
+            "api",
+            "replica",
+            "storage",
+            "server");
     Set<String> firstArguments =
         findMatches(
             "\\b(?:countEvent|record(?:Event|Rejection|Failure|Conflict))\\(([^,;{]*)", source);
