@@ -3,7 +3,7 @@ package io.kestrel.core.runtime;
 import io.kestrel.protocol.crypto.PublicKey;
 import org.jspecify.annotations.Nullable;
 
-/** Receives the events of a {@link Network}, on the replica thread. */
+/** Receives the events of a {@link Network}, on the ordering thread. */
 public interface NetworkListener {
   void onMessage(PublicKey peer, Topic topic, byte[] message);
 

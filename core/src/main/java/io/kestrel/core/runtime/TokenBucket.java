@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Limits the average rate at which something is used. A charge may exceed the balance, so a cost
- * can be paid once it is known. Used on the replica thread.
+ * can be paid once it is known. Used on one stage.
  */
 public final class TokenBucket {
   private static final long NANOS_PER_SECOND = TimeUnit.SECONDS.toNanos(1);

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Runs blocking or expensive work off the replica thread. Callers bound what they submit. */
+/** Runs blocking or expensive work off the calling stage. Callers bound what they submit. */
 public interface Workers {
   /** The thread pools. Work in one never queues behind work in another. */
   enum Pool {
@@ -28,7 +28,7 @@ public interface Workers {
   }
 
   /**
-   * Runs {@code task} on a worker, then {@code onResult} on the replica thread. The task may touch
+   * Runs {@code task} on a worker, then {@code onResult} on the calling stage. The task may touch
    * only immutable or thread-safe objects. An exception from it stops the replica.
    */
   <T> void submit(Pool pool, Supplier<T> task, Consumer<T> onResult);
@@ -43,8 +43,8 @@ public interface Workers {
   }
 
   /**
-   * Returns how long the replica thread has waited for a core since the previous call, in percent
-   * of the time for which it ran. Called on that thread.
+   * Returns how long the calling stage has waited for a core since the previous call, in percent of
+   * the time for which it ran. Called on that thread.
    */
   default long sampleCpuPressurePercent() {
     return 0;

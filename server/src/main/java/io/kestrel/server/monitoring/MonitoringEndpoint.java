@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves metrics, health checks and the status over plain HTTP. They hold no bank's data. Liveness
- * asks only that the replica thread answers, since a restart cannot bring back a lost quorum.
+ * asks only that each stage's thread answers, since a restart cannot bring back a lost quorum.
  */
 public final class MonitoringEndpoint implements AutoCloseable {
   private static final int STATUS_TIMEOUT_SECONDS = 5;
@@ -66,8 +66,7 @@ public final class MonitoringEndpoint implements AutoCloseable {
           statusSource.get().orTimeout(STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS).join());
     } catch (CompletionException _) {
       return Page.createText(
-          HTTP_UNAVAILABLE,
-          "the replica thread did not answer in " + STATUS_TIMEOUT_SECONDS + " s");
+          HTTP_UNAVAILABLE, "a stage did not answer in " + STATUS_TIMEOUT_SECONDS + " s");
     }
   }
 

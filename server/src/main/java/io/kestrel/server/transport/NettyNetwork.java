@@ -23,12 +23,12 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The links to other replicas. Ordering links run on the replica thread itself, so a message costs
+ * The links to other replicas. Ordering links run on the ordering thread itself, so a message costs
  * no thread hand-off. Bulk links run on the background loop, which pays for their encryption. Live
  * messages between regions take the {@link DatagramTransport}.
  */
 public final class NettyNetwork implements Network {
-  /** What a message that waits for the replica thread occupies besides its content. */
+  /** What a message that waits for the ordering thread occupies besides its content. */
   private static final int MESSAGE_OVERHEAD_BYTES = 1_024;
 
   private final ReplicaThread replicaThread;
@@ -40,7 +40,7 @@ public final class NettyNetwork implements Network {
   private final TransportLimits limits;
   private final Diagnostics diagnostics;
 
-  /** The size of each peer's datagram messages that wait for the replica thread. */
+  /** The size of each peer's datagram messages that wait for the ordering thread. */
   private final Map<PublicKey, Integer> undeliveredBytesByPeer = new ConcurrentHashMap<>();
 
   private final AtomicLongArray sentBytes = new AtomicLongArray(Topic.values().length);
@@ -242,7 +242,7 @@ public final class NettyNetwork implements Network {
     }
   }
 
-  /** Pauses the connection until the replica thread has the message, which bounds its queue. */
+  /** Pauses the connection until the ordering thread has the message, which bounds its queue. */
   private void onBulkMessage(Connection connection, Topic topic, byte[] message) {
     connection.pauseReading();
     replicaThread.execute(

@@ -23,7 +23,8 @@ import java.util.random.RandomGenerator;
 /**
  * The {@code false_reply} behavior: while it is active, a replica lies in its answers to clients
  * and in the checkpoint signatures that it shares. It signs its lies with its real epoch key, so
- * only thresholds and proofs can expose them. The decorators run on the replica thread.
+ * only thresholds and proofs can expose them. The decorators run on the stage of the port that they
+ * wrap.
  */
 final class FalseReplies {
   private final SigningContext signing;

@@ -15,8 +15,8 @@ import org.HdrHistogram.Histogram;
 /**
  * Delays, throttles and cuts a replica's links. The sender holds a message for the one-way delay
  * and then passes it to the real transport, so emulation needs no proxy, copy or thread. It can
- * only add latency: when the replica thread is busy, a message leaves late, and that error is
- * measured. A cut link loses messages silently. Used on the replica thread.
+ * only add latency: when the ordering thread is busy, a message leaves late, and that error is
+ * measured. A cut link loses messages silently. Used on the ordering thread.
  */
 public final class EmulatedNetwork implements Network {
   private static final long MAX_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(2);

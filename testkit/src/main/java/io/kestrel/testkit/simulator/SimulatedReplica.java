@@ -514,7 +514,7 @@ public final class SimulatedReplica {
       pendingRepair = null;
       return;
     }
-    // A worker's failed write can reach the replica's thread after the disk has free space again.
+    // A worker's failed write can reach its stage after the disk has free space again.
     if (!(exception instanceof UncheckedIOException
         && (diskFull || SimulatedDisk.isCausedByFullDisk(exception)))) {
       throw new SimulationFailure(getName() + " stopped: " + exception, exception);
