@@ -94,13 +94,17 @@ final class AdmissionControl {
 
   /** Records that a request is certified, or that its check has shown it to need no batch. */
   void completeRequest(PendingRequest pending) {
-    if (!pending.isSubmittedHere()) {
-      return;
+    if (pending.isSubmittedHere()) {
+      window.completeRequest(
+          pending, CheckCost.estimateMicros(pending.request), scheduler.getMonotonicNanos());
     }
-    window.completeRequest(
-        pending, CheckCost.estimateMicros(pending.request), scheduler.getMonotonicNanos());
-    // The caller is in the middle of a batch, all of which makes one measurement.
-    if (!isDequeueScheduled) {
+  }
+
+  /** Ends a batch or a group of checks, whose completions make one measurement. */
+  void finishCompletions() {
+    window.resizeLimit();
+    // The caller's other listeners have yet to see the batch.
+    if (queue.getSize() > 0 && !isDequeueScheduled) {
       isDequeueScheduled = true;
       scheduler.schedule(
           0,
@@ -122,7 +126,6 @@ final class AdmissionControl {
   }
 
   private void admitQueuedRequests() {
-    window.resizeLimit();
     while (queue.getSize() > 0 && window.hasCapacity()) {
       lastDequeueNanos = scheduler.getMonotonicNanos();
       AdmissionQueue.Entry entry = queue.removeNextEntry();

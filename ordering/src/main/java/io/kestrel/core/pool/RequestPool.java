@@ -383,7 +383,8 @@ public final class RequestPool implements ChainListener {
 
   /**
    * Returns when the oldest request that a batch should hold arrived, or {@link Long#MAX_VALUE}. A
-   * follower counts a request from the time at which its bank was last throttled.
+   * follower counts a request from the time at which its bank was last throttled, and allows for
+   * the queue that its own admission window keeps at the leader.
    */
   public long getOldestArrivalNanos() {
     boolean following = router.isFollowing();
@@ -409,7 +410,9 @@ public final class RequestPool implements ChainListener {
         }
       }
     }
-    return oldestNanos;
+    return following && oldestNanos != Long.MAX_VALUE
+        ? oldestNanos + admissionControl.getQueueingDelayNanos()
+        : oldestNanos;
   }
 
   /**
@@ -482,6 +485,7 @@ public final class RequestPool implements ChainListener {
           checker.startCertifiedLookup(certified, marked);
         }
       }
+      admissionControl.finishCompletions();
     }
   }
 
@@ -578,6 +582,7 @@ public final class RequestPool implements ChainListener {
       answerListeners(pending);
       chargeWastedCheck(pending);
     }
+    admissionControl.finishCompletions();
     router.forwardToLeader(offered);
     changeListener.run();
   }
