@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,9 @@ final class SentRequest {
   private static final int MAX_ATTEMPT_COUNT = 4;
   private static final int MAX_BACKOFF_DOUBLINGS = 3;
   private static final int MAX_SKIPPED_TRANSFER_COUNT = 4;
+
+  /** A replica's pool drops a request after this time without an answer, as in an outage. */
+  private static final long POOL_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final Scheduler scheduler;
   private final StatisticsCollector statistics;
@@ -62,6 +66,7 @@ final class SentRequest {
 
   private int sendCount;
   private int failureCount;
+  private long lastSendNanos;
   private long nextSendNanos;
   private long nextDeadlineNanos;
 
@@ -182,7 +187,8 @@ final class SentRequest {
     int timeoutCount = Math.min(Math.max(sendCount - failureCount, 0), MAX_BACKOFF_DOUBLINGS);
     // Up to f voters in a row may withhold, so the first retries keep the short timeout.
     long timeoutNanos = session.getSelector().getFailoverNanos() << Math.max(timeoutCount - 1, 0);
-    nextSendNanos = scheduler.getMonotonicNanos() + timeoutNanos;
+    lastSendNanos = scheduler.getMonotonicNanos();
+    nextSendNanos = lastSendNanos + timeoutNanos;
     sendCount++;
     SubmitAttempt attempt = new SubmitAttempt(link, /* isFirst= */ sendCount == 1);
     attempts.add(attempt);
@@ -218,6 +224,7 @@ final class SentRequest {
     }
     if (link != null
         && (isLeavingFailedVoter(lastAttempt)
+            || nowNanos - lastSendNanos >= POOL_RETENTION_NANOS
             || session.getRetryBudget().tryAcquire(CallKind.REQUEST))) {
       sendTo(link);
     }
