@@ -105,6 +105,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Connected banks](connected-banks.md)
 - [Catching up on a feed](feed-catch-up.md)
 - [Overload](overload.md)
+- [Admission at the receiver](admission.md)
 
 ## Tools
 
@@ -505,7 +506,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A region that was short of CPU replaced a hung leader late (partly open)](bugs/starved-region-replaces-hung-leader-late.md)
 - [Four late leaders in a row kept a correct voter from leading for over 10 s](bugs/late-leaders-in-a-row.md)
 - [Replicas waited 4 s for a successor while their whole region stopped](bugs/stopping-region-waits-for-successor.md)
-- [An overload of signatures replaces healthy leaders (open)](bugs/overload-replaces-leaders.md)
+- [An overload of signatures replaces healthy leaders](bugs/overload-replaces-leaders.md)
 - [A region on a thin link did not recover from an outage of 3 s](bugs/thin-link-never-recovers.md)
 - [A region whose 13 voters all restarted had no receipt for 13 s](bugs/slow-restart-of-a-region.md)
 - [A region with an unknown engine name halted the network](bugs/unknown-engine.md)

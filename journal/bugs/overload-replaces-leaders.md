@@ -1,4 +1,4 @@
-# An overload of signatures replaces healthy leaders (open)
+# An overload of signatures replaces healthy leaders
 
 **Found by** [runs past the peak](../where-time-goes.md#past-the-peak) on real processes, with 0.4.0 too.
 
@@ -17,4 +17,6 @@ A follower cannot tell a request in the leader's queue from a censored one. The 
 
 Not tried: timeouts that grow with the follower's own queue. A lying leader can fill that queue.
 
-**Test.** `OverloadTest.overloadOfSlowSignatureChecksReplacesNoLeader` is expected to fail.
+**Fix.** [Admission](../admission.md) keeps the leader's queue shorter than its timeout.
+
+**Test.** `OverloadTest.overloadOfSlowSignatureChecksReplacesNoLeader`.
