@@ -75,14 +75,14 @@ One run of the new code on single signatures is left out: it saved 42,000 a seco
 | The same cap for slow disks, and shrinking on a timeout | With syncs of 500 ms the worst latency was 4.0 s, against a limit of 2.5. Only completions measure now. |
 | Rejecting only a bank that was passed over | A step of ten times stalled admission, so 4.4 s of work were signed before the first rejection. A long queue now counts too. |
 | Letting an unsent transfer wait 4 s, as in a stall | Outcomes took up to 6.3 s. |
-| Delaying a follower's resends by the target, but not its suspicion | One leader was deposed in one run. None was in six runs with both, but no simulator test shows the difference. |
+| Delaying a follower's resends by the target, but not its suspicion | One leader was deposed in one run. None was in five runs with both, but no simulator test shows the difference. |
 | Charging every resend after a timeout to the budget | After an outage of 8 s the pools had dropped all requests, and most expired before their resend (`DiskFaultTest`). A resend after 5 s is free. |
 
 ## What still limits it
 
 - **The first 4 s of a step** saved as little as 68% of the best rate. Rejections cost about as much as reading the request, and each bank learns its share only from them. A share that the region announces would avoid both.
 - **The leader handed over once in every run.** Probably a pause of 200 ms counts as an impairment before the median CPU pressure has risen. That was not traced.
-- **The p99 in the burst** is 0.8 to 2.8 s, and up to 1.9% were refused. By inference those are the largest banks' transfers: shares are equal in cost, and a large request waits many turns. Small banks' outcomes were checked only in the simulator.
+- **The p99 in the burst** is 0.8 to 2.8 s in the seconds without refusals, and up to 1.9% were refused. By inference those are the largest banks' transfers: shares are equal in cost, and a large request waits many turns. Small banks' outcomes were checked only in the simulator.
 - **Clients of 0.5.0,** and the TypeScript client, do not slow down. A replica would have to stop reading their sessions.
 - **Reads and feeds have no admission by delay,** and answers to reservations no priority. Resends after `QUOTA_EXCEEDED` or another failure have only their backoff.
 - `RequestWindow`, `BankWindow` and `BankThrottle` remain. The last two bound bytes on slow links, which admission does not measure.
