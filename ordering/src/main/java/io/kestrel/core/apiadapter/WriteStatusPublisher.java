@@ -14,7 +14,6 @@ import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.runtime.LatencyHistogram;
-import io.kestrel.protocol.runtime.Scheduler;
 
 /**
  * Sends the API a {@link OrderingToApi.WriteStatus} per tick, and keeps its replies. At most one is
@@ -27,7 +26,6 @@ public final class WriteStatusPublisher implements ChainListener {
   private final PeerDirectory directory;
   private final WriteAvailability availability;
   private final BatchPacer pacer;
-  private final Scheduler scheduler;
   private OrderingToApi.ApiStatus apiStatus =
       new OrderingToApi.ApiStatus(false, new LatencyHistogram().getTotals());
   private boolean isDraining;
@@ -42,9 +40,7 @@ public final class WriteStatusPublisher implements ChainListener {
       ViewHolder executed,
       PeerDirectory directory,
       WriteAvailability availability,
-      BatchPacer pacer,
-      Scheduler scheduler) {
-    this.scheduler = scheduler;
+      BatchPacer pacer) {
     this.api = api;
     this.chains = chains;
     this.executed = executed;

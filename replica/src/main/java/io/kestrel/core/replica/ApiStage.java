@@ -67,8 +67,7 @@ final class ApiStage {
             state.views,
             state.directory,
             ordering.availability,
-            ordering.pacer,
-            orderingEnvironment.scheduler());
+            ordering.pacer);
     orderingAdapter =
         new OrderingAdapter(
             new OrderingAdapter.Backend(

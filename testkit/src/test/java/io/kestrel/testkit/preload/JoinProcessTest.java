@@ -139,7 +139,7 @@ class JoinProcessTest {
     operators.awaitRelease(leavingVoter.getPlan());
   }
 
-  /** A worker stores the last range before the ordering thread logs the end of the backfill. */
+  /** A worker stores the last range before execution logs the end of the backfill. */
   private long awaitFetchedBytes(ReplicaPlan replica) throws InterruptedException {
     File log = directory.resolve(replica.getName() + ".log").toFile();
     Matcher matcher = BACKFILL_FINISHED.matcher("");

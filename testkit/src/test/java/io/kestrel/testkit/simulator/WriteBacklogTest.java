@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A store with a write backlog gets no append, since that would block the ordering thread. */
+/** A store with a write backlog gets no append, since that would block its stage. */
 class WriteBacklogTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final Duration BACKLOG_DURATION = Duration.ofSeconds(4);
