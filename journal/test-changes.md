@@ -262,3 +262,22 @@ A model-run review read the modified tests from 6552f49b to ea01a705, and had wr
 | `FailoverDeadlineTest`, `BackPressureDeadlineTest` | Stricter. |
 
 The five new expected failures are new cases, and each has a row in the README. Both tests of [the group that revealed a balance](bugs/group-reveals-balance.md) fail without its fix.
+
+## The split into stages
+
+A model-run review read these changes since 2cd58094, and had written none of them. One test had lost its load, and has it again.
+
+| test | verdict |
+| --- | --- |
+| `ApiIsolationTest` | **Restored.** The flood of balances had become one of feeds. Balances on a shared session now take another path, through a query for the owner, so both floods run. That one waits up to 100 ms for its first refusal at the limit. |
+| `RegionReturnTest.voterWithoutStoredSkippedIds…` | As strict. It also withholds the certified runs, which close the gap legitimately, and has the same assertion. |
+| `SlowSyncSourceTest` | As strict. Only requests for proofs from before the installation are dropped. The slow source must still be asked once or twice. |
+| `CertifiedRunTest` | As strict. The joiner must fetch a run, and must reject one exactly if it is forged. It must hold the current runs, instead of those from its start. |
+| `SkippedIdsTest` | Stricter: the whole cluster's index must be incomplete, instead of one bank's. |
+| `IndexChecker` | As strict for each process that keeps running, and `IndexCoverage.isComplete` has the former rule. It no longer awaits the look-up of a stopped process, which could never end. |
+| `DurabilityChecker`, `DurableState` | One import changed, and nothing. |
+| `IsolatableApi` | It loses the same frames. A stream that lost one closes at its next frame instead of at once, which is harder on clients. **Milder** for a stream without any frame during the isolation, which stays open. |
+| `SimulatedProcess` | Accepted. Every timer, worker's task, result and network message still occupies the one core. A delivery between stages waits for the core but takes none of its time, like the call that it replaces. So the tests of a CPU shortage say nothing of the cost of those hops. |
+| `CampaignTest`, three seeds | Accepted. They were expected failures, whose schedules later changes have redrawn. Each has a [scenario test](bugs/three-failing-seeds.md) that must pass. The review did not run those without their fixes. |
+
+The review itself changed `StateTransferSimulationTest.scrubRepairs…`, after a failure. It read the fetched bytes from the replica's status, which now follows execution by up to a tick. It reads execution's own status at the same instant.

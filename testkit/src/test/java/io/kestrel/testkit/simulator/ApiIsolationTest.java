@@ -16,6 +16,7 @@ import io.kestrel.protocol.receipt.BalanceStatement;
 import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -60,22 +61,32 @@ final class ApiIsolationTest extends ApiScenario {
     assertThat(settleTransfer(createTransfer(1, 5))).isPositive();
   }
 
-  @Test
-  void replicaAtItsReadLimitServesOperatorsAndBanksThatReadLittle() {
+  /** A feed names its bank, and is charged on arrival. A balance first needs its account's owner. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicaAtItsReadLimitServesOperatorsAndBanksThatReadLittle(boolean readsBalances) {
     FrameClient shared = connect(HOME, 1);
     IntStream.rangeClosed(1, 5).forEach(shared::authenticateBank);
     FrameClient operator = connect(HOME, 1).authenticateOperator();
+    Predicate<ServerFrame> isReadLimitRefusal =
+        frame -> frame.getFailure().getMessage().contains("8000 reads per second");
 
-    // These name their bank, so the replica charges them on arrival, without a query.
     IntStream.range(0, 9_000)
-        .forEach(index -> shared.startCall(Calls.scanFeed(1 + index % 5, 0, 1)));
+        .map(index -> 1 + index % 5)
+        .mapToObj(id -> readsBalances ? Calls.getBalance(id, 0) : Calls.scanFeed(id, 0, 1))
+        .forEach(shared::startCall);
+    if (readsBalances) {
+      simulation.runUntil(
+          "a refusal at the read limit",
+          () -> !shared.listFrames(isReadLimitRefusal).isEmpty(),
+          Duration.ofMillis(100));
+    }
     long status =
         operator.startCall(
             ClientFrame.newBuilder().setGetMembership(GetMembership.getDefaultInstance()));
     long balance = bank.startCall(Calls.getBalance(0, 0));
 
-    assertThat(shared.listFrames(ServerFrame::hasFailure).getLast().getFailure().getMessage())
-        .contains("8000 reads per second");
+    assertThat(shared.listFrames(ServerFrame::hasFailure).getLast()).matches(isReadLimitRefusal);
     assertThat(operator.awaitAnswer(status).hasMembership()).isTrue();
     assertThat(bank.awaitAnswer(balance).hasStatement()).isTrue();
   }

@@ -246,7 +246,8 @@ class StateTransferSimulationTest extends MembershipScenario {
 
     runUntil("a backfill", () -> getEventCount("backfill_finished") > 0);
 
-    assertThat(getSyncStatus(replica).backfilledBytes()).isPositive();
+    // The replica's status follows that of its execution stage by up to a tick.
+    assertThat(replica.getReplica().getStateSync().getStatus().backfilledBytes()).isPositive();
     simulation.finish(TIMEOUT);
   }
 
