@@ -220,7 +220,7 @@ The last three move from `MergeRules`, and range over the acceptors alone. Searc
 | | `CoordinatorMonitor.hasMajority` ‡, `selectTerm`, `getPreferredId`, `sampleClusters`; `ComplaintTally`; `TermRequestAge` | Runs only in acceptors. The rotation's length and the preferred index come from `acceptorIds`. |
 | | `RoleMoves.moveCoordinator`, `PeerDirectory.isPreferredCoordinator`, `computeFactors` | Refuses a non-acceptor. The preferred region is the first acceptor. |
 | | `BatchUrgency.isInSteadyTerm`, `ExchangeTiming.findLiveCoordinator`, `BatchPublisher.getStandbyIntervalNanos`, `AcceptanceLags.recordAcceptances`, `LocalAgreement.findStatus` | Hole 11. A non-acceptor's header is always steady, and has no lag of acceptance. |
-| | `ExchangeTiming.importsRecentOwnBatch` | A non-acceptor's empty imports are no sign of a broken link. |
+| | `ExchangeTiming.getOwnImportAgeNanos` | A non-acceptor's empty imports are no sign of a broken link. |
 | availability | `WriteAvailability.isCutOff` ‡, `BatchBuilder.isIsolated` ‡ | Counts acceptors that import the own chain, or that advance. |
 | | `HealthMonitor.measureChainStalls` | The order needs the own chain, the coordinator's and a majority of the acceptors'. |
 | time, expiry | `CutExecutor.advanceNetworkTime`, `listExecutedTimesMillis`; `DayHistory.selectMajorityTime` † | Gets only the times of the acceptors of the cut's network epoch. The expiry of commands and reservations follows. |

@@ -49,6 +49,7 @@ Step 1 does not wait for cuts that arrive later. The snapshot was certified befo
 **A pending installation reached ordering up to 100 ms late.** It travelled with the periodic refresh of the view. In `RegionReturnTest.leaderInstallsItsFollowersSnapshotIfItsOwnSourceIsSlow`,
 the leader's poll at 73.20 s found its followers' snapshot, and at 73.26 s it proposed [imports below it](bugs/snapshot-rejects-leaders-imports.md). Execution now sends a view as soon as a snapshot is certified, if the status has changed.
 The view of the restore also still showed the installation as pending, which blocked the leader until the next view. The installation now ends before that view is built.
+That passed the test, but not 9 of 30 other seeds, as 8 had failed on 0.5.0. The rest needed [notices from the followers](bugs/snapshot-rejects-leaders-imports.md).
 
 ## Replay and offline tools
 
@@ -72,7 +73,8 @@ Only the scenario `faults` delays stages, and it seldom installs a snapshot. So 
 | `combined` | 24 | 24 | 1 |
 | `absences` | 20 | 20 | 1 |
 
-Both failures are seed 13, in the check that a return of a payment replaces no leader. In `combined`, several leaders in turn had handed over just before, and the last was replaced for leaving out a request. That seed passes without the change. The cause was not traced further.
+Both failures are seed 13, in the check that a return of a payment replaces no leader. The two runs are the same up to there. The added lag made the leader hand over, to the voter whose history the scenario withholds.
+That voter could not verify the return, left it out, and was replaced after the timeout. So the lag had broken the check's premise, a leader without a gap. As in 0.5.0, a leader hands over at once only for a gap in its ID index.
 
 ## Wrong guesses
 

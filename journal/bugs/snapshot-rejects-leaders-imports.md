@@ -18,10 +18,24 @@ Over 18 simulated returns of 7 voters, on links of 2 to 100 Mbit/s, that version
 A download now starts again, with the chunks that it has, as soon as a local peer offers the same snapshot.
 Before that change, 40 simulated returns on links of 2 and 5 Mbit/s already had no change of leader, so the test delays the leader's remote answers by 3 s.
 
-**Open.** A leader that has not heard of the snapshot still proposes old imports. Six to ten of 40 followers rejected such a proposal in each of two real returns. Fourteen would have replaced the leader.
+**Notices.** A leader that had not heard of the snapshot still proposed old imports. Six to ten of 40 followers rejected such a proposal in each of two real returns. Fourteen would have replaced the leader.
+A leader without a remote source finds the snapshot only in its followers' offers, about 100 ms after they have installed it. They know of it 300 ms before that.
+So a follower now names the snapshot to its leader at each tick of its download, in a request for later offers. A leader that is searching itself proposes nothing while f + 1 voters have named a later snapshot within 1.2 s.
+The followers wait no longer than before, so a liar gains nothing.
+
+| returns with a change of leader | 0.5.0 | with stages, and a [prompt view](../execution-stage.md#installing-a-snapshot) | with notices |
+| --- | --- | --- | --- |
+| the leader's remote answers are 3 s late | 8 of 30 | 9 of 30 | 0 of 30 |
+| all offers to the leader are 400 ms late | not run | 3 of 8 | 0 of 8 |
+| 500 ms late | not run | 7 of 8 | 2 of 8 |
+| 600 ms late | not run | 9 of 12 | 4 of 12 |
+
+The test of the first row had passed on 0.5.0 by its seed. The changes that remain follow the leader's timeout.
+
+**Open.** Followers that have installed the snapshot replace a leader that needs longer than that timeout to follow them.
 `RegionReturnTest.leaderStaysAlthoughItHearsOfTheSnapshotLate` is marked as expected to fail.
 
 Two designs would keep that leader, and both were rejected on paper. Followers could delay their installation until the leader has the snapshot. Or the leader could propose no new imports, and the followers suspend their suspicion.
 Either way the region then waits for its slowest or lying voter, 2 s in the test, where the rejection replaces it at once. Followers cannot tell a late leader from one that pretends to be late, so a liar would add that wait to every return.
 
-**Tests.** The two cases `RegionReturnTest.leaderStaysAlthough…`, and `leaderInstallsItsFollowersSnapshotIfItsOwnSourceIsSlow`.
+**Tests.** The two cases `RegionReturnTest.leaderStaysAlthough…`, `leaderInstallsItsFollowersSnapshotIfItsOwnSourceIsSlow` and `leaderPostponesItsProposalsWhileItsFollowersFetchASnapshot`.

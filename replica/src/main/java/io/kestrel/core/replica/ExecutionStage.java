@@ -114,7 +114,7 @@ final class ExecutionStage {
     sync.addTickListener(statusPublisher::publishStatus);
 
     // Until the next tick, a leader could propose imports below its followers' snapshot.
-    sync.setCertifiedSnapshotListener(resultPublisher::refreshView);
+    sync.setPendingInstallationListener(resultPublisher::refreshView);
 
     dispatcher.addRoute(
         StageId.EXECUTION, Topic.STATE_REPORTS, Senders.KNOWN_PEERS, divergence::onMessage);

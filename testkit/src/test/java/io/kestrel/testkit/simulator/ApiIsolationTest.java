@@ -61,7 +61,9 @@ final class ApiIsolationTest extends ApiScenario {
     assertThat(settleTransfer(createTransfer(1, 5))).isPositive();
   }
 
-  /** A feed names its bank, and is charged on arrival. A balance first needs its account's owner. */
+  /**
+   * A feed names its bank, and is charged on arrival. A balance first needs its account's owner.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void replicaAtItsReadLimitServesOperatorsAndBanksThatReadLittle(boolean readsBalances) {

@@ -192,12 +192,27 @@ class RegionReturnTest extends MembershipScenario {
     assertThat(getEventCount("view_changed")).isZero();
   }
 
+  /** The leader's heartbeat is due before its polls can have found its followers' snapshot. */
+  @Test
+  void leaderPostponesItsProposalsWhileItsFollowersFetchASnapshot() {
+    runReturnWithLateOffers(Duration.ofMillis(600));
+
+    assertThat(getEventCount("snapshot_installed")).isGreaterThanOrEqualTo(4);
+    assertThat(getEventCount("agreement_proposal_rejected")).isZero();
+  }
+
   @Test
   @ExpectedToFail(
       value =
-          "Followers that have installed the snapshot cannot verify the leader's older imports.",
+          "Followers that have installed the snapshot wait for their leader only until a timeout.",
       withExceptions = AssertionFailedError.class)
   void leaderStaysAlthoughItHearsOfTheSnapshotLate() {
+    runReturnWithLateOffers(Duration.ofSeconds(2));
+
+    assertThat(getEventCount("view_changed")).isEqualTo(0);
+  }
+
+  private void runReturnWithLateOffers(Duration delay) {
     createNetwork(settings -> settings.withSnapshotInterval(SNAPSHOT_INTERVAL), 4, 4, 4);
     simulation.start();
     runAbsence(Duration.ofSeconds(70), isolateRegion());
@@ -207,12 +222,10 @@ class RegionReturnTest extends MembershipScenario {
           boolean isDelayed =
               transmission.receiver().equals(leader.getMember().identityKey())
                   && transmission.getMessage() instanceof SyncResponse.Offer;
-          transmission.deliverAfter(isDelayed ? Duration.ofSeconds(2).toNanos() : 0);
+          transmission.deliverAfter(isDelayed ? delay.toNanos() : 0);
         });
 
     assertOwnReceiptWithin(Duration.ofSeconds(5));
-
-    assertThat(getEventCount("view_changed")).isEqualTo(0);
   }
 
   @Test

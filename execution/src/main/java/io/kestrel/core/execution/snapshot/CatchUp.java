@@ -43,8 +43,8 @@ public final class CatchUp {
   private final SnapshotSchedule schedule;
   private final PeerSelector peers;
   private final KnownPeers directory;
+  private final DownloadNotices notices;
   private final BooleanSupplier isMember;
-
   private final Ledger ledger;
   private boolean recoveringFromStall;
   private long lastAttemptedSequence;
@@ -73,14 +73,15 @@ public final class CatchUp {
       SnapshotSchedule schedule,
       PeerSelector peers,
       KnownPeers directory,
+      DownloadNotices notices,
       BooleanSupplier isMember,
       Ledger ledger) {
     this.restorer = restorer;
     this.schedule = schedule;
     this.peers = peers;
     this.directory = directory;
+    this.notices = notices;
     this.isMember = isMember;
-
     this.ledger = ledger;
   }
 
@@ -93,10 +94,18 @@ public final class CatchUp {
    * download of it has stalled.
    */
   public boolean isInstallationPending() {
-    return installing
-        || (newestCertified != null
-            && newestCertified.manifest().sequence() > schedule.getSequence()
-            && !downloadStalled);
+    long sequence = schedule.getSequence();
+    boolean isBehindSnapshot =
+        (newestCertified != null && newestCertified.manifest().sequence() > sequence)
+            || (searchTickCount > 0 && notices.areFollowersAheadOf(sequence));
+    return installing || (isBehindSnapshot && !downloadStalled);
+  }
+
+  /** Notes that {@code peer} holds or fetches the snapshot {@code afterSequence}. */
+  public void onOfferRequested(PublicKey peer, long afterSequence) {
+    if (afterSequence > schedule.getSequence()) {
+      notices.recordNotice(peer, afterSequence);
+    }
   }
 
   public void onProgress() {
@@ -104,6 +113,7 @@ public final class CatchUp {
   }
 
   public void onTick(SnapshotLocator locator) {
+    notices.onTick();
     stalledTickCount = Math.min(stalledTickCount + 1, STALL_TICK_COUNT);
     recoveringFromStall =
         (recoveringFromStall || isSnapshotNeeded()) && directory.getSnapshot().isOwnChainOverdue();
@@ -220,6 +230,9 @@ public final class CatchUp {
       current = startDownload(newest);
     }
     requestChunks(current);
+    if (!downloadStalled) {
+      notices.sendNotice(current.getManifest().sequence());
+    }
     if (current.isFinished()) {
       download = null;
       installing = true;

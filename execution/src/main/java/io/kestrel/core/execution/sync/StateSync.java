@@ -5,7 +5,7 @@ import io.kestrel.core.archive.ArchiveSync;
 import io.kestrel.core.execution.CutExecutor;
 import io.kestrel.core.execution.ExecutionListener;
 import io.kestrel.core.execution.snapshot.CatchUp;
-import io.kestrel.core.execution.snapshot.CertifiedSnapshot;
+import io.kestrel.core.execution.snapshot.DownloadNotices;
 import io.kestrel.core.execution.snapshot.SnapshotArchive;
 import io.kestrel.core.execution.snapshot.SnapshotFetcher;
 import io.kestrel.core.execution.snapshot.SnapshotLocator;
@@ -136,7 +136,7 @@ public final class StateSync implements ExecutionListener {
   private final PendingRegionConnector pendingRegionConnector;
   private final ClusterIdMonitor clusterIdMonitor;
 
-  private Runnable certifiedSnapshotListener = () -> {};
+  private Runnable pendingInstallationListener = () -> {};
   private long previousCutLedgerSize;
   private long lastCutMillis;
   private boolean diverged;
@@ -246,6 +246,7 @@ public final class StateSync implements ExecutionListener {
             schedule,
             selectorFactory.get(),
             directory,
+            new DownloadNotices(directory, client),
             () -> ledger.findMember(settings.clusterId(), identityKey) != null,
             ledger);
     locator =
@@ -257,7 +258,7 @@ public final class StateSync implements ExecutionListener {
             importer,
             client,
             environment.network(),
-            this::onSnapshotCertified);
+            certified -> reportPendingInstallation(() -> catchUp.onCertified(certified)));
     handover =
         new HistoryHandover(
             settings.clusterId(),
@@ -339,9 +340,9 @@ public final class StateSync implements ExecutionListener {
     archive.addListener(listener);
   }
 
-  /** Reports each certified snapshot ahead of this replica, once the history status reflects it. */
-  public void setCertifiedSnapshotListener(Runnable listener) {
-    certifiedSnapshotListener = listener;
+  /** Reports each message that makes an installation pending in the history status. */
+  public void setPendingInstallationListener(Runnable listener) {
+    pendingInstallationListener = listener;
   }
 
   public SnapshotFetcher getSnapshotFetcher() {
@@ -442,9 +443,11 @@ public final class StateSync implements ExecutionListener {
     SyncFrame.Header header = SyncFrame.Header.decode(new ByteReader(message));
 
     if (header.type().isRequest()) {
-      server.onRequest(
-          new ResponseQueue.Recipient(sender, topic, header.requestId()),
-          (SyncRequest) SyncFrame.fromBytes(message).message());
+      SyncRequest request = (SyncRequest) SyncFrame.fromBytes(message).message();
+      if (request instanceof SyncRequest.GetOffer(long afterSequence)) {
+        reportPendingInstallation(() -> catchUp.onOfferRequested(sender, afterSequence));
+      }
+      server.onRequest(new ResponseQueue.Recipient(sender, topic, header.requestId()), request);
     } else {
       client.onResponse(sender, header.requestId(), message);
     }
@@ -492,9 +495,13 @@ public final class StateSync implements ExecutionListener {
     proofBackfill.onRestored();
   }
 
-  private void onSnapshotCertified(CertifiedSnapshot certified) {
-    catchUp.onCertified(certified);
-    certifiedSnapshotListener.run();
+  /** Runs {@code update}, and reports if that makes an installation pending. */
+  private void reportPendingInstallation(Runnable update) {
+    boolean wasPending = catchUp.isInstallationPending();
+    update.run();
+    if (!wasPending && catchUp.isInstallationPending()) {
+      pendingInstallationListener.run();
+    }
   }
 
   private void runTick() {
