@@ -6,12 +6,18 @@ import io.kestrel.core.execution.ExecutionListener;
 import io.kestrel.core.execution.sync.StateSync;
 import io.kestrel.core.execution.sync.SyncStatus;
 import io.kestrel.core.stage.StagePort;
+import io.kestrel.protocol.batch.BatchHeader;
+import io.kestrel.protocol.batch.Payload;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends ordering the parts of the {@link ReplicaStatus} that execution owns, whenever they have
- * changed. While the port is full it sends none, and a later call catches up.
+ * changed.
+ *
+ * <p>A restore can open a gap, and a command can start a read-back. Beside the new view, the former
+ * status would tell operators to wipe disks. So the status precedes the result of those events,
+ * whose window then bounds it.
  */
 final class ExecutionStatusPublisher implements ExecutionListener {
   record Status(SyncStatus sync, DivergenceStatus divergence) {}
@@ -20,6 +26,7 @@ final class ExecutionStatusPublisher implements ExecutionListener {
   private final DivergenceMonitor divergence;
   private final StagePort<Consumer<Status>> ordering;
   private @Nullable Status published;
+  private boolean hasExecutedCommands;
 
   ExecutionStatusPublisher(
       StateSync sync, DivergenceMonitor divergence, StagePort<Consumer<Status>> ordering) {
@@ -28,15 +35,34 @@ final class ExecutionStatusPublisher implements ExecutionListener {
     this.ordering = ordering;
   }
 
-  /** A restore can open a gap, and ordering must not report its size as a complete history. */
   @Override
-  public void onRestored() {
-    publishStatus();
+  public void onBatchExecuted(BatchHeader header, Payload payload, long firstPosition) {
+    hasExecutedCommands |= !payload.commands().isEmpty();
   }
 
+  @Override
+  public void onCutExecuted(BatchHeader cut, boolean endsNetworkEpoch) {
+    if (hasExecutedCommands || endsNetworkEpoch) {
+      hasExecutedCommands = false;
+      sendChangedStatus();
+    }
+  }
+
+  @Override
+  public void onRestored() {
+    sendChangedStatus();
+  }
+
+  /** Sends nothing while the port is full; a later call catches up. */
   void publishStatus() {
+    if (!ordering.isFull()) {
+      sendChangedStatus();
+    }
+  }
+
+  private void sendChangedStatus() {
     Status status = new Status(sync.getStatus(), divergence.getStatus());
-    if (!status.equals(published) && !ordering.isFull()) {
+    if (!status.equals(published)) {
       published = status;
       ordering.send(receiver -> receiver.accept(status));
     }
