@@ -45,3 +45,9 @@ and a stage has its own, separately drawn cost.
 - Four publishers each had a timer of their own, which is 16% of that core. They now run in ticks that existed before, and 1 of 40 failed.
 - In that seed the coordinator changed its leader just after the start. Its first cut had already covered the others' batches when they complained, 20 to 115 ms after the timeout.
   A cut that only awaits its acceptances now has half a timeout for them, since a new term would take longer.
+
+## What the whole suite found
+
+- **A status that mixed two moments.** Ordering combined the newest view with a status of sync that was up to a tick older. After a retirement it showed the new network epoch with no entry to read back,
+  which is when `status --wait` releases the retired disks. `DiskReadBackTest` lost entries that way. The status now precedes the result of every cut with a command. The rule: values that are read together travel together, or in the safe order.
+- **A false leak.** `PeerMessageFuzzTest` saw a replica grow by 2.4 MB under a flood, in three draws. Its batches and its ledger grew as before. The arrays of executed links had passed a power of two, and doubled. They now grow by an eighth.

@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * them, and as objects they would fill the old generation; see journal/capacity.md.
  */
 final class LinkArchive {
-  private final ByteWriter records = new ByteWriter();
+  /** Holds the largest link of a cluster with about a hundred voters. */
+  private static final int MIN_FREE_BYTES = 8 << 10;
+
+  private ByteWriter records = new ByteWriter();
 
   /** The {@code nextConfiguration} of the links, by its epoch. */
   private final NavigableMap<Long, Configuration> configurationsByEpoch = new TreeMap<>();
@@ -35,6 +38,7 @@ final class LinkArchive {
 
   /** Appends {@code link}, without its cached payload. */
   void addLink(ChainLink link) {
+    reserveCapacity();
     ChainTip tip = link.getTip();
     long nextEpoch = tip.nextConfiguration().epoch();
     configurationsByEpoch.put(nextEpoch, tip.nextConfiguration());
@@ -46,6 +50,16 @@ final class LinkArchive {
       offsets = Arrays.copyOf(offsets, 2 * linkCount);
     }
     offsets[linkCount] = records.getSize();
+  }
+
+  /** Grows by an eighth. The array never shrinks, so doubling would waste up to half of it. */
+  private void reserveCapacity() {
+    int sizeBytes = records.getSize();
+    if (records.getBuffer().length - sizeBytes < MIN_FREE_BYTES) {
+      records =
+          new ByteWriter(sizeBytes + sizeBytes / 8 + 2 * MIN_FREE_BYTES)
+              .writeRaw(records.getBuffer(), 0, sizeBytes);
+    }
   }
 
   ChainLink getLink(int index) {

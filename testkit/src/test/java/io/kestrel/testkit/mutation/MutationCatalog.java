@@ -303,9 +303,9 @@ long getAcceptedHeight(int clusterId, CutId term) {
     return List.of(
         new Mutation(
             "log pruned above the newest snapshot",
-            "core.execution.snapshot.SnapshotArchive",
-            "executor.pruneLog(oldest.point);",
-            "executor.pruneLog(executor.getExecutionPoint());",
+            "core.adapter.ChainControlAdapter",
+            "heights = point.getHeights();",
+            "heights = views.getView().point().getHeights();",
             Detector.create("campaign.CampaignTest", "runOutageSeeds", 5),
             TOO_FEW_COPIES),
         new Mutation(
