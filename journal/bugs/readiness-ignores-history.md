@@ -13,6 +13,7 @@
 | an old disk | It has no gap until it installs a snapshot. So it must first reach the ledger sizes that a quorum reported after its start. |
 | a power loss | The backfill does not sync. The end of each gap now starts a flush, and readiness follows it. |
 | a failed archive | Voters keep expired files that they cannot read back, and a new disk fetches only from the floor. |
+| a restart within 5 s | The peers took the ended process's last report for the new one's, so their margin went 0, 1, 0. A disconnection now voids the report. [A second test](../checks-0.6.0-replicas.md) found this. |
 | another voter is the incomplete one | A controller may probe only the voter that it restarted. |
 
 | rule for the peers of an incomplete voter | result |

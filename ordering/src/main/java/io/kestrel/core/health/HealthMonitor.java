@@ -133,6 +133,13 @@ public final class HealthMonitor {
             getNowNanos());
   }
 
+  public void onPeerDisconnected(PublicKey key) {
+    PeerHealth peer = peers.get(key);
+    if (peer != null) {
+      peer.recordDisconnection();
+    }
+  }
+
   /** Returns whether this replica is impaired, and at least half of the voters are not. */
   public boolean shouldDrain() {
     return impairment.shouldDrain();

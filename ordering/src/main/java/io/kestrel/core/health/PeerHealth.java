@@ -13,6 +13,7 @@ final class PeerHealth {
   private long arrivalNanos;
   private long roundTripNanos;
   private boolean lags;
+  private boolean hasDisconnectedSinceReport;
   private double sentCount;
   private double retransmittedCount;
 
@@ -22,12 +23,18 @@ final class PeerHealth {
     }
     report = newReport;
     arrivalNanos = nowNanos;
+    hasDisconnectedSinceReport = false;
     lags = newReport.progress().isBehind(expectedProgress);
     long elapsedNanos = nowNanos - newReport.echoNanos();
     // The echo of an earlier process's time has another origin.
     if (newReport.echoNanos() != 0 && elapsedNanos >= 0 && elapsedNanos < REPORT_TIMEOUT_NANOS) {
       roundTripNanos = elapsedNanos;
     }
+  }
+
+  /** The peer's next message may come from a new process, which may have another disk. */
+  void recordDisconnection() {
+    hasDisconnectedSinceReport = true;
   }
 
   void recordPackets(HostProbe.PacketCounts counts) {
@@ -59,7 +66,7 @@ final class PeerHealth {
       return report.diagnosis();
     }
     HealthReport recent = findRecentReport(nowNanos);
-    return recent != null && isResponsive
+    return recent != null && isResponsive && !hasDisconnectedSinceReport
         ? recent.diagnosis()
         : Diagnosis.createSilent(report != null && report.diagnosis().lacksHistory());
   }

@@ -161,6 +161,7 @@ final class OrderingStage {
     dispatcher.addDisconnectionHandler(StageId.ORDERING, readiness::onPeerDisconnected);
     dispatcher.addDisconnectionHandler(StageId.ORDERING, ownChain.controlRecords::dropCommandsOf);
     dispatcher.addDisconnectionHandler(StageId.ORDERING, exchange::onPeerDisconnected);
+    dispatcher.addDisconnectionHandler(StageId.ORDERING, health::onPeerDisconnected);
   }
 
   void start() {

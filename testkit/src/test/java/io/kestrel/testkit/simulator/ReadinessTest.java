@@ -71,6 +71,24 @@ class ReadinessTest extends ArchiveScenarioSteps {
   }
 
   @Test
+  void reportOfTheEndedProcessDoesNotCountForAnEmptyDisk() {
+    startSmallNetwork(4);
+    growHistory();
+    SimulatedReplica leader = getLeader(FRANKFURT);
+    SimulatedReplica voter = listFollowers(FRANKFURT).getFirst();
+    voter.kill();
+    interceptor.blockBackfill();
+    runUntil("no margin", () -> getMargin(leader) == 0);
+
+    voter.restartOnDisk(new SimulatedDisk());
+
+    for (int step = 0; step < 1_000; step++) {
+      simulation.runFor(Duration.ofMillis(5));
+      assertThat(getMargin(leader)).as("step=%d", step).isZero();
+    }
+  }
+
+  @Test
   void backfillingVoterServesButIsNotReady() {
     SimulatedReplica voter = startWithBackfillingVoter(4);
 
