@@ -178,6 +178,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Review of the protocol code](review.md)
 - [Design review](design-review.md)
 - [Checks and open leads of 0.5.0](checks-0.5.0.md)
+- [Checks of 0.6.0: threads, readiness and the upgrade](checks-0.6.0-replicas.md)
 - [Leads on the archive, snapshots and disks](leads-archive.md)
 - [Leads on the clients and the gateway](leads-clients.md)
 - [Leads on ordering](leads-ordering.md)
