@@ -78,6 +78,16 @@ One run of the new code on single signatures is left out: it saved 42,000 a seco
 | Delaying a follower's resends by the target, but not its suspicion | One leader was deposed in one run. None was in five runs with both, but no simulator test shows the difference. |
 | Charging every resend after a timeout to the budget | After an outage of 8 s the pools had dropped all requests, and most expired before their resend (`DiskFaultTest`). A resend after 5 s is free. |
 
+## Slow rounds are no overload
+
+The first version [refused 1,711 transfers of the main job](main-job-with-stages.md), on machines that were 40% busy. One leader's agreements took 98 ms, so certification exceeded the target however little was admitted, and the windows shrank to their minimum.
+In the simulator, 25 ms on each message made it refuse 10,737 transfers at 3,000 a second, with no shortage of CPU (`slowRoundsAreNoOverload`).
+
+| attempt | result |
+| --- | --- |
+| A target of at least five rounds | It passes that test. But in a real overload the rounds wait for the checks, so a larger window lengthens them: goodput fell to 659 of 1,000 with a killed leader. |
+| **A target of at least eight commit phases,** from a voter's lock to the certificate | That phase waits for no check. All tests of overload pass. Like the lag, it excuses only a small window. |
+
 ## What still limits it
 
 - **The first 4 s of a step** saved as little as 68% of the best rate. Rejections cost about as much as reading the request, and each bank learns its share only from them. A share that the region announces would avoid both.

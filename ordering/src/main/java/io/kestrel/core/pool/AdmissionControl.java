@@ -66,6 +66,10 @@ final class AdmissionControl {
         : 0;
   }
 
+  void recordCommitPhase(long durationNanos) {
+    window.recordCommitPhase(durationNanos);
+  }
+
   void admitRequest(Request request, SubmissionListener listener) {
     PendingRequest pending = addToPool.apply(request, listener);
     if (pending != null) {

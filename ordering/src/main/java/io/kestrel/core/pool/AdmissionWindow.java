@@ -26,8 +26,19 @@ final class AdmissionWindow<T> {
 
   private static final long INITIAL_LIMIT_MICROS = 4 * MIN_LIMIT_MICROS;
 
-  /** A larger window may itself be what starves the replica of CPU, so that does not excuse it. */
+  /**
+   * A larger window may itself be what starves this replica or the leader of CPU, so neither
+   * excuses it.
+   */
   private static final long MAX_STARVED_LIMIT_MICROS = 32 * MIN_LIMIT_MICROS;
+
+  /**
+   * A commit phase takes two message delays, and a request up to eleven without any queue. That
+   * phase waits for no signature check, so it shows a slow leader or link, and not the load.
+   */
+  private static final int COMMIT_PHASES_PER_TARGET = 8;
+
+  private static final int COMMIT_PHASE_SMOOTHING_DIVISOR = 4;
 
   private static final int MAX_GROWTH_FACTOR = 4;
 
@@ -65,6 +76,7 @@ final class AdmissionWindow<T> {
   private final Supplier<BaseDelays> baseDelays;
   private final Map<T, Slot> slots = new LinkedHashMap<>();
   private long limitMicros = INITIAL_LIMIT_MICROS;
+  private long commitPhaseNanos;
   private long openMicros;
   private long completedMicros;
 
@@ -88,6 +100,10 @@ final class AdmissionWindow<T> {
   long getTargetNanos() {
     BaseDelays delays = baseDelays.get();
     return MIN_TARGET_NANOS + delays.intervalNanos() + delays.machineNanos();
+  }
+
+  void recordCommitPhase(long durationNanos) {
+    commitPhaseNanos += (durationNanos - commitPhaseNanos) / COMMIT_PHASE_SMOOTHING_DIVISOR;
   }
 
   void addRequest(T request, int costMicros, long nowNanos) {
@@ -146,9 +162,12 @@ final class AdmissionWindow<T> {
     BaseDelays delays = baseDelays.get();
     long pacedMicros = (long) (microsPerNano * (MIN_TARGET_NANOS + delays.intervalNanos()));
     long fullMicros = pacedMicros + (long) (microsPerNano * delays.machineNanos());
-    return delays.isShortOfCpu()
-        ? Math.max(pacedMicros, Math.min(fullMicros, MAX_STARVED_LIMIT_MICROS))
-        : fullMicros;
+    long slowRoundNanos =
+        Math.max(0, COMMIT_PHASES_PER_TARGET * commitPhaseNanos - MIN_TARGET_NANOS);
+    long slowRoundMicros = pacedMicros + (long) (microsPerNano * slowRoundNanos);
+    return Math.max(
+        delays.isShortOfCpu() ? pacedMicros : fullMicros,
+        Math.min(Math.max(fullMicros, slowRoundMicros), MAX_STARVED_LIMIT_MICROS));
   }
 
   private void releaseSlot(Slot slot) {

@@ -458,6 +458,11 @@ public final class RequestPool implements ChainListener {
         || (throttle.isRecentlyThrottled(pending.getBankId()) && !throttle.isChainWindowFull());
   }
 
+  /** Records the time from this voter's lock on a batch to that batch's certificate. */
+  public void recordCommitPhase(long durationNanos) {
+    admissionControl.recordCommitPhase(durationNanos);
+  }
+
   @Override
   public void onBatchAppended(Chain chain, CertifiedBatch batch, Payload payload) {
     if (chain.getClusterId() == chains.getOwnClusterId()) {

@@ -86,6 +86,10 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
 
   private long batchTimerNanos;
   private long lastSyncNanos;
+
+  /** When the newest vote state was written, or null if a certificate has followed it. */
+  private @Nullable Long voteWriteNanos;
+
   private long proposalDueNanos = Long.MAX_VALUE;
   private long nextHandoverNanos = Long.MIN_VALUE;
   private boolean draining;
@@ -363,6 +367,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
   @Override
   public void writeVoteState(byte[] voteState, Runnable onDurable) {
     long startNanos = scheduler.getMonotonicNanos();
+    voteWriteNanos = startNanos;
     log.writeVoteState(
         voteState,
         () -> {
@@ -374,6 +379,10 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
 
   @Override
   public void commitBatch(Batch batch, Certificate certificate) {
+    if (voteWriteNanos != null) {
+      requests.recordCommitPhase(scheduler.getMonotonicNanos() - voteWriteNanos);
+      voteWriteNanos = null;
+    }
     if (batch.getHeader().height() > getOwnChain().getHeight()) {
       chains.append(new CertifiedBatch(certificate, batch));
     }

@@ -9,18 +9,22 @@ import io.kestrel.client.ClientStatistics;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.RegionConnection;
 import io.kestrel.client.Signer;
+import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.entry.EntryKeys;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.server.ServerHooks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -108,11 +112,43 @@ class SeparateClientsOverloadTest {
     assertRecovery();
   }
 
+  /** Each round takes longer than the target delay, however little is admitted. */
+  @Test
+  void slowRoundsAreNoOverload() {
+    startNetwork(ClientSettings.DEFAULT.withMaxTransfersPerRequest(1), SlowAgreement::new);
+
+    runLoad(3 * SIGNATURES_PER_SECOND, 2);
+    int firstSteadyIndex = payments.size();
+    runLoad(3 * SIGNATURES_PER_SECOND, 3);
+    simulation.runFor(MAX_OUTCOME_DELAY);
+
+    assertThat(payments.stream().filter(payment -> !payment.isSaved).count()).isZero();
+    assertThat(findMaxLatency(payments.subList(firstSteadyIndex, payments.size())))
+        .isLessThan(Duration.ofSeconds(1));
+  }
+
+  private static final class SlowAgreement implements ServerHooks {
+    @Override
+    public Environment decorateEnvironment(Environment environment, ReplicaStorage storage) {
+      return environment.withNetwork(
+          new InterceptedNetwork(
+              environment.network(),
+              (peer, topic, message) ->
+                  environment
+                      .scheduler()
+                      .schedule(
+                          Duration.ofMillis(25).toNanos(),
+                          () -> environment.network().send(peer, topic, message))));
+    }
+  }
+
   private void startNetwork(ClientSettings settings) {
     Duration signatureTime = Duration.ofSeconds(1).dividedBy(SIGNATURES_PER_SECOND);
-    simulation
-        .getReplicas(0)
-        .forEach(replica -> replica.setHooks(new SlowVerification(signatureTime)));
+    startNetwork(settings, () -> new SlowVerification(signatureTime));
+  }
+
+  private void startNetwork(ClientSettings settings, Supplier<ServerHooks> hooksFactory) {
+    simulation.getReplicas(0).forEach(replica -> replica.setHooks(hooksFactory.get()));
     simulation.start();
     List<RegistryOperation> operations = new ArrayList<>();
     for (int bankId = FIRST_BANK_ID; bankId < FIRST_BANK_ID + BANK_COUNT; bankId++) {
