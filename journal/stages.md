@@ -44,7 +44,7 @@ and a stage has its own, separately drawn cost.
 
 - Four publishers each had a timer of their own, which is 16% of that core. They now run in ticks that existed before, and 1 of 40 failed.
 - In that seed the coordinator changed its leader just after the start. Its first cut had already covered the others' batches when they complained, 20 to 115 ms after the timeout.
-  A cut that only awaits its acceptances now has half a timeout for them, since a new term would take longer.
+  A cut that only awaits its acceptances now has a timeout of its own, since a new term would take longer. With half a timeout, 1 of 60 seeds still failed: its acceptances took over 0.9 s.
 
 ## What the whole suite found
 

@@ -319,7 +319,7 @@ public final class CoordinatorMonitor implements ChainListener {
     boolean draining = nowNanos - lastOrderedNanos < timeoutNanos - ORDERING_DELAY_NANOS;
     // A late cut that only awaits its acceptances commits sooner than a new term would.
     boolean awaitsAcceptances =
-        lastUncoveredNanos < nowNanos && nowNanos - lastUncoveredNanos < timeoutNanos / 2;
+        lastUncoveredNanos < nowNanos && nowNanos - lastUncoveredNanos < timeoutNanos;
     if (unorderedNanos
             > (draining || awaitsAcceptances ? BACKLOG_TIMEOUT_COUNT * timeoutNanos : timeoutNanos)
         || (termStarted
