@@ -179,6 +179,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Design review](design-review.md)
 - [Checks and open leads of 0.5.0](checks-0.5.0.md)
 - [Checks of 0.6.0: threads, readiness and the upgrade](checks-0.6.0-replicas.md)
+- [Checks of the banks' interfaces before 0.6.0](checks-0.6.0-banks.md)
 - [Leads on the archive, snapshots and disks](leads-archive.md)
 - [Leads on the clients and the gateway](leads-clients.md)
 - [Leads on ordering](leads-ordering.md)
@@ -359,6 +360,8 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A payee did not find a payment of 0.3.0 by its `TxId`](bugs/claimed-txid-not-found-by-payee.md)
 - [A commit's camt entry lacked its reservation's alternate ID](bugs/commit-lacks-reservation-keys.md)
 - [A clearing system reference that named no credit confirmed a follow-up](bugs/foreign-reference-skips-checks.md)
+- [A liar and a lagging voter hid a UUID's other spelling](bugs/stale-spelling-pays-twice.md)
+- [A new pacs.008 was held through an outage](bugs/message-held-in-outage.md)
 - [A late commit was paid after a region had failed during the home's pause](bugs/late-commit-after-pause.md)
 - [Lying leaders of other regions had a late commit paid](bugs/late-commit-under-foreign-liars.md)
 - [A recovery said nothing of a cut whose batch no survivor held](bugs/missing-batch-raises-no-warning.md)

@@ -48,11 +48,11 @@ The command line of 0.5.0 then found new payments by the other spelling too.
 
 A look-up before each payment with a UUID, except through `BankClient.submit`. A current read would double a gateway's latency, so only a process's first one is current. Later ones ask f + 1 voters of the home, and concurrent calls share them.
 A file of 100,000 rows with UUIDs took 27.6, 18.7 and 21.9 s with 0.5.0, and 25.2, 19.6 and 27.1 s with the look-ups, in alternating runs. The client and four replicas shared four busy cores, so that bounds the cost only roughly. The gateway was not timed.
-A `TxId` of 32 hexadecimal digits beside another UETR costs one more entry and one more round.
+A `TxId` of 32 hexadecimal digits beside another UETR costs one more entry and one more round. Its look-up is [always current](bugs/stale-spelling-pays-twice.md).
 
 ## What remains
 
 - A transfer has room for two keys. A `TxId` beside V, or in mixed case, shares none with U until its outcome, so two such calls that overlap can both pay (`overlappingCallsWithThreeKeysPayOnce`, an expected failure).
 - `BankClient.submit` and the TypeScript client look nothing up. They pay U again if the `TxId` was paid without it: by 0.5.0, or by a program that passed only the hash. They also pay the hash of a `TxId` again after U. `submissionWithoutALookupDoesNotPayAReleasedTxIdAgain` is the expected failure.
-- No client can enumerate the mixed-case `TxId`s that 0.5.0 paid.
+- No client can enumerate the mixed-case `TxId`s that 0.5.0 paid (`releasedTxIdInMixedCaseIsNotPaidAgain`, an expected failure).
 - With `--uetr-only` a `TxId` identifies nothing, so an ID with hyphens stays another payment.

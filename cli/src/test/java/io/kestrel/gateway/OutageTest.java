@@ -6,6 +6,7 @@ import io.kestrel.cli.BankNetwork;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.gateway.GatewayProcess.Reply;
 import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.directory.AgentId;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.PrivateKey;
@@ -63,6 +64,35 @@ class OutageTest {
       network.getReplicas().getFirst().start();
       network.getReplicas().get(1).start();
       waitForReadiness(gateway, 200);
+    }
+  }
+
+  /** The look-up of the UETR's other spellings needs the home, like the submission. */
+  @Test
+  void refusesANewMessageWhileTheHomeIsUnreachable() throws Exception {
+    try (BankNetwork network =
+            new BankNetwork(directory, List.of(BankNetwork.FIRST_REGION, "lagos", "sydney"));
+        GatewayProcess gateway = new GatewayProcess(network.getProfileFile(1))) {
+      network.executeCommand(
+          List.of(
+              new RegistryOperation.SetDirectoryEntry(
+                  1, List.of(AgentId.parse("AAAADEF0")), List.of(100L)),
+              new RegistryOperation.SetDirectoryEntry(
+                  2, List.of(AgentId.parse("FFFFAUS0")), List.of(200L))));
+      String firstMessage = IsoMessages.createMessage("pacs008", UUID.randomUUID());
+      String message = IsoMessages.createMessage("pacs008", UUID.randomUUID());
+      repeatUntilPaid(gateway, firstMessage);
+      network.getReplicas().subList(0, 4).forEach(replica -> replica.setSuspended(true));
+      waitForReadiness(gateway, 503);
+
+      Reply reply = gateway.sendPost("/v1/iso20022", message);
+
+      assertThat(reply.status()).as(reply.text()).isEqualTo(503);
+      assertThat(IsoMessages.listValues(reply.text(), "TxSts")).containsExactly("PDNG");
+      network.getReplicas().subList(0, 4).forEach(replica -> replica.setSuspended(false));
+      waitForReadiness(gateway, 200);
+      assertThat(network.runAsBank(1, "account", "balance", 100).output()).contains("-10.00 EUR");
+      repeatUntilPaid(gateway, message);
     }
   }
 
@@ -131,6 +161,14 @@ class OutageTest {
     assertThat(
             Polling.waitUntil(
                 () -> gateway.sendRequest(request).status() == expectedStatus, TIMEOUT))
+        .isTrue();
+  }
+
+  private static void repeatUntilPaid(GatewayProcess gateway, String message)
+      throws IOException, InterruptedException {
+    HttpRequest.Builder request =
+        gateway.createRequest("/v1/iso20022").POST(HttpRequest.BodyPublishers.ofString(message));
+    assertThat(Polling.waitUntil(() -> gateway.sendRequest(request).status() == 200, TIMEOUT))
         .isTrue();
   }
 

@@ -99,6 +99,11 @@ public record PaymentIdentifier(
         .toList();
   }
 
+  /** Returns the spellings that are linked after a submission, which has no key for them. */
+  List<UuidSpellings> listOmittedUuids(boolean isUetrOnly) {
+    return UuidSpellings.listOmittedUuids(keys.toList(), isUetrOnly ? null : transactionId);
+  }
+
   /** Returns whether the user gave only a UUID without hyphens, which can be a {@code TxId} too. */
   boolean isAmbiguousUuid() {
     return hasUuid && keys.hasDerivedId();

@@ -47,6 +47,7 @@ public final class PaymentKeySelector {
   private final BankClient bank;
   private final CallAwaiter awaiter;
   private final LookupBatcher spellingLookups = new LookupBatcher(this::readSpellings);
+  private final LookupBatcher currentLookups = new LookupBatcher(this::readCurrentEntries);
 
   /** Set by the first current read, after which a look-up covers what earlier releases paid. */
   private volatile boolean hasReadCurrentLedger;
@@ -104,7 +105,11 @@ public final class PaymentKeySelector {
               identifiers.stream()
                   .flatMap(identifier -> identifier.listSpellings(isUetrOnly).stream())
                   .toList();
-          return recordLinks(client, spellings)
+          // No shared key stops such a payment, so an outdated absence would let it pay again.
+          boolean mustBeCurrent =
+              identifiers.stream()
+                  .anyMatch(identifier -> !identifier.listOmittedUuids(isUetrOnly).isEmpty());
+          return recordLinks(client, spellings, mustBeCurrent ? currentLookups : spellingLookups)
               .exceptionallyCompose(failure -> refuseAfterFailedLookup(call, failure))
               .thenCompose(
                   unsent ->
@@ -126,23 +131,24 @@ public final class PaymentKeySelector {
   private <T> CompletableFuture<T> startPayment(
       BankClient client, Payment<T> payment, boolean isUetrOnly) {
     PaymentIdentifier identifier = payment.identifier();
-    List<UuidSpellings> omittedUuids =
-        UuidSpellings.listOmittedUuids(
-            identifier.keys().toList(), isUetrOnly ? null : identifier.transactionId());
     return payment
         .submit()
         .apply(selectClient(client, identifier, isUetrOnly))
         .thenCompose(
             outcome ->
                 UuidSpellings.linkAfterOutcome(
-                    outcome, omittedUuids, spellings -> recordLinks(client, spellings)))
+                    outcome, identifier.listOmittedUuids(isUetrOnly), spellings -> recordLinks(client, spellings, spellingLookups)))
         .thenApply(payment.mapOutcome());
   }
 
-  private CompletableFuture<Optional<Outcome>> recordLinks(
-      BankClient client, List<UuidSpellings> spellings) {
+  private static CompletableFuture<Optional<Outcome>> recordLinks(
+      BankClient client, List<UuidSpellings> spellings, LookupBatcher lookups) {
     return UuidSpellings.recordLinks(
-        spellings, spellingLookups::findEntries, client.withConfirmedNew()::submit);
+        spellings, lookups::findEntries, client.withConfirmedNew()::submit);
+  }
+
+  private Map<UUID, TransferReceipt> readCurrentEntries(List<UUID> keys) {
+    return Retries.awaitRead(() -> bank.findEntries(keys), bank.getTimeout()).value();
   }
 
   private Map<UUID, TransferReceipt> readSpellings(List<UUID> keys) {

@@ -217,10 +217,11 @@ final class FileSubmission {
     if (status.keyPolicy() == KeyPolicy.UETR_ONLY) {
       recordMarkers(rows);
     }
-    bank.recordLinks(
+    bank.recordLinksBeforeSubmission(
         rows.stream()
             .flatMap(row -> row.identifiers().listSpellings(status.keyPolicy()).stream())
-            .toList());
+            .toList(),
+        /* mustBeCurrent= */ rows.stream().anyMatch(row -> !listOmittedUuids(row).isEmpty()));
     for (int index = 0; index < rows.size(); index++) {
       try {
         routedRows.add(router.routeRow(rows.get(index)));
@@ -256,19 +257,24 @@ final class FileSubmission {
         results.stream()
             .filter(result -> result.receipt() != null)
             .map(InstructionResult::instruction)
-            .filter(row -> !UuidSpellings.listForTransactionId(getTransactionId(row)).isEmpty())
-            .flatMap(
-                row -> {
-                  Transfer sent = createTransfer(row);
-                  List<UUID> keys = new PaymentKeys(sent.id(), sent.alternateId()).toList();
-                  return UuidSpellings.listOmittedUuids(keys, getTransactionId(row)).stream();
-                })
+            .flatMap(row -> listOmittedUuids(row).stream())
             .toList();
     readLedger(
         () -> {
-          bank.recordLinks(omittedUuids);
+          bank.recordLinks(omittedUuids, /* mustBeCurrent= */ false);
           return true;
         });
+  }
+
+  private List<UuidSpellings> listOmittedUuids(Instruction row) {
+    String transactionId = getTransactionId(row);
+    if (status.keyPolicy() == KeyPolicy.UETR_ONLY
+        || UuidSpellings.listForTransactionId(transactionId).isEmpty()) {
+      return List.of();
+    }
+    Transfer transfer = createTransfer(row);
+    return UuidSpellings.listOmittedUuids(
+        new PaymentKeys(transfer.id(), transfer.alternateId()).toList(), transactionId);
   }
 
   /** Returns "" for a row without one. */
@@ -327,9 +333,7 @@ final class FileSubmission {
     List<InstructionResult> revisedResults =
         readLedger(() -> earlierPayments.reviseResults(results, spool, batch))
             .orElseGet(() -> results.stream().map(this::withdrawUnrevisedResult).toList());
-    if (status.keyPolicy() != KeyPolicy.UETR_ONLY) {
-      linkOmittedUuids(revisedResults);
-    }
+    linkOmittedUuids(revisedResults);
     return revisedResults;
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
+import io.kestrel.client.UuidSpellings;
 import io.kestrel.client.Verified;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.Retries;
@@ -143,7 +144,10 @@ final class FollowUpRun {
       ledger.recordLinks(
           requests.stream()
               .flatMap(request -> request.ids().listSpellings(keyPolicy).stream())
-              .toList());
+              .toList(),
+          /* mustBeCurrent= */ requests.stream()
+              .map(request -> request.ids().transactionId())
+              .anyMatch(text -> !UuidSpellings.listForTransactionId(text).isEmpty()));
       Verified<Map<UUID, Outcome>> outcomes =
           Retries.awaitRead(() -> bank.findOutcomes(keys), bank.getTimeout());
       return request -> processor.readStatus(request, outcomes);

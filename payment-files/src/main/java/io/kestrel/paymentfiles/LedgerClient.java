@@ -85,17 +85,25 @@ public interface LedgerClient {
 
   /**
    * Blocks for {@link UuidSpellings#recordLinks}. A missing receipt is a {@link CommandFailure}.
+   *
+   * @param mustBeCurrent whether an absence must also cover other clients' receipts. That is needed
+   *     unless a shared key leads to the other spelling's payment.
    */
-  default void recordLinks(List<UuidSpellings> spellings) {
+  default void recordLinks(List<UuidSpellings> spellings, boolean mustBeCurrent) {
     Optional<Outcome> failure =
         UuidSpellings.recordLinks(
                 spellings,
-                keys -> CompletableFuture.completedFuture(findEntriesInRegion(keys)),
+                keys -> CompletableFuture.completedFuture(mustBeCurrent ? findEntries(keys) : findEntriesInRegion(keys)),
                 this::submitLink)
             .join();
     if (failure.orElse(null) instanceof Outcome.Unknown(String detail)) {
       throw new CommandFailure(detail);
     }
+  }
+
+  /** Like {@link #recordLinks}, for keys that this client submits next. */
+  default void recordLinksBeforeSubmission(List<UuidSpellings> spellings, boolean mustBeCurrent) {
+    recordLinks(spellings, mustBeCurrent);
   }
 
   /** Submits an entry whose outcome is not that of a row. */

@@ -7,7 +7,9 @@ import io.kestrel.client.Directory;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.UuidSpellings;
 import io.kestrel.client.internal.session.Failures;
+import io.kestrel.command.CommandFailure;
 import io.kestrel.command.LookupBatcher;
 import io.kestrel.paymentfiles.iso20022.StatusReportWriter;
 import io.kestrel.paymentfiles.iso20022.TransactionStatus.State;
@@ -23,10 +25,12 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -216,6 +220,32 @@ public final class MessageService implements AutoCloseable {
     @Override
     public Map<UUID, TransferReceipt> findEntriesInRegion(List<UUID> keys) {
       return limitSharedRead(regionalLookups.findEntries(keys)).join();
+    }
+
+    /** The look-up holds the keys, so an outage refuses the message instead of delaying it. */
+    @Override
+    public void recordLinksBeforeSubmission(List<UuidSpellings> spellings, boolean mustBeCurrent) {
+      if (spellings.isEmpty()) {
+        return;
+      }
+      LookupBatcher batcher = mustBeCurrent ? lookups : regionalLookups;
+      Optional<Outcome> unsentOutcome =
+          bank.beginCall(spellings.stream().map(UuidSpellings::key).toList())
+              .runSteps(
+                  _ ->
+                      UuidSpellings.recordLinks(
+                          spellings,
+                          keys -> limitSharedRead(batcher.findEntries(keys)),
+                          this::submitLink),
+                  Optional::of)
+              .join();
+      switch (unsentOutcome.orElse(null)) {
+        case Outcome.Refused refused ->
+            throw new CompletionException(
+                new KestrelException(Failures.create(refused.code(), refused.detail())));
+        case Outcome.Unknown unknown -> throw new CommandFailure(unknown.detail());
+        case null, default -> {}
+      }
     }
 
     @Override
