@@ -22,6 +22,7 @@ All shared four cores of a busy machine. Each payment had its own amount, and th
 | `--uetr-only` is unchanged. | 867 pairs had the same counts of statuses and payments with either gateway. |
 | A resend, a pacs.028 and a match agree with a reservation's state, and only a credit has a `ClrSysRef`. | Six forms; open, committed, partly committed, rejected, expired and paid at once; made and answered by either release. Another amount, payee or name was a conflict. |
 | A return is made once. | Each form of the payment, with four spellings in the pacs.004 and one `RtrId`. The same return by keys and by position. `TxId`s of 32 zeros, of 32 `f`s, and with the reserved prefix. |
+| Under `--uetr-only`, one pacs.004 returns at most one payment. | A name was paid as an ID before the bank chose that policy, and then as a `TxId`. The pacs.004 was sent with and without the UETR, first through a gateway of either release. |
 | A resend keeps its status in every time zone. | A pacs.008, a pacs.004, a pacs.002, a pacs.028 and a match, at UTC+14 and UTC−12. |
 | Another system's numeric reference changes no resend. | The ledger reached that number between the two calls. One exception: a commit by 0.5.0, resent with a new `MsgId`, is a conflict, since that release recorded no marker. It moves no money. |
 | A refused call is never paid, and a client refuses nothing that it has paid. | 15 kinds of call, new, overlapping and resent, with two or four voters paused, from before or at the moment of the calls. A JSON refusal also stopped a waiting pacs.008 with one of its keys. Of overlapping new calls, one sometimes got 504 instead of 503. |
@@ -36,4 +37,3 @@ With three regions and 60 callers for 15 s it was 155,000 against 391,500, and 8
 ## Not tried
 
 Unmigrated banks and data from before 0.5.0; groups; a crash of a gateway or of a file's run; a refusal of a gateway under overload, which these loads did not reach.
-The return of two payments under `--uetr-only` was not reached: such a bank's name as an ID was an error, and no case paid one before the bank chose that policy.
