@@ -38,7 +38,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 @Timeout(600)
 class SpellingLookupTest {
-  private enum Call {
+  enum Call {
     TRANSFER_WITH_OTHER_UETR,
     TRANSFER_IN_MIXED_CASE,
     CANCELLATION_WITH_OTHER_UETR,
@@ -163,7 +163,8 @@ class SpellingLookupTest {
       case MESSAGE_WITH_OTHER_UETR ->
           gateway.sendPost(
               "/v1/iso20022",
-              createMessage("pacs008", otherUetr).replace("<UETR>", "<TxId>" + digits + "</TxId><UETR>"));
+              createMessage("pacs008", otherUetr)
+                  .replace("<UETR>", "<TxId>" + digits + "</TxId><UETR>"));
       case STATUS_REQUEST ->
           gateway.sendPost(
               "/v1/iso20022",

@@ -137,7 +137,9 @@ public final class PaymentKeySelector {
         .thenCompose(
             outcome ->
                 UuidSpellings.linkAfterOutcome(
-                    outcome, identifier.listOmittedUuids(isUetrOnly), spellings -> recordLinks(client, spellings, spellingLookups)))
+                    outcome,
+                    identifier.listOmittedUuids(isUetrOnly),
+                    spellings -> recordLinks(client, spellings, spellingLookups)))
         .thenApply(payment.mapOutcome());
   }
 

@@ -93,7 +93,9 @@ public interface LedgerClient {
     Optional<Outcome> failure =
         UuidSpellings.recordLinks(
                 spellings,
-                keys -> CompletableFuture.completedFuture(mustBeCurrent ? findEntries(keys) : findEntriesInRegion(keys)),
+                keys ->
+                    CompletableFuture.completedFuture(
+                        mustBeCurrent ? findEntries(keys) : findEntriesInRegion(keys)),
                 this::submitLink)
             .join();
     if (failure.orElse(null) instanceof Outcome.Unknown(String detail)) {
