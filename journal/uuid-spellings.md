@@ -50,6 +50,9 @@ A look-up before each payment with a UUID, except through `BankClient.submit`. A
 A file of 100,000 rows with UUIDs took 27.6, 18.7 and 21.9 s with 0.5.0, and 25.2, 19.6 and 27.1 s with the look-ups, in alternating runs. The client and four replicas shared four busy cores, so that bounds the cost only roughly. The gateway was not timed.
 A `TxId` of 32 hexadecimal digits beside another UETR costs one more entry and one more round. Its look-up is [always current](bugs/stale-spelling-pays-twice.md).
 
+That first read was `getLedgerHead`, which answers only once the state file is saved. A gateway whose state file was locked or unwritable then paid nothing, where 0.5.0 had paid (`conformance-faults.test.ts`).
+`refreshLedger` returns no data, and saves nothing.
+
 ## What remains
 
 - A transfer has room for two keys. A `TxId` beside V, or in mixed case, shares none with U until its outcome, so two such calls that overlap can both pay (`overlappingCallsWithThreeKeysPayOnce`, an expected failure).

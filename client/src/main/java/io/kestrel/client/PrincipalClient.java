@@ -62,6 +62,20 @@ public abstract sealed class PrincipalClient permits AccountReader, OperatorClie
   }
 
   /**
+   * Advances the connection's verified ledger as {@link #getLedgerHead} does, and returns whether
+   * it is now current. It returns no data of the ledger, so it needs no writable state file.
+   */
+  public final CompletableFuture<Boolean> refreshLedger() {
+    return runCall(
+            callContext ->
+                core.getReads()
+                    .readWithinLimits(
+                        callContext,
+                        head -> CompletableFuture.completedFuture(new Verified<>(head, head))))
+        .thenApply(answer -> !answer.freshness().isStale());
+  }
+
+  /**
    * The same as {@link #getLedgerHead}, whose current answer also includes every transfer that the
    * home cluster had committed to a batch, even without a receipt.
    */

@@ -154,8 +154,7 @@ public final class PaymentKeySelector {
   }
 
   private Map<UUID, TransferReceipt> readSpellings(List<UUID> keys) {
-    if (!hasReadCurrentLedger
-        && !Retries.awaitRead(bank::getLedgerHead, bank.getTimeout()).freshness().isStale()) {
+    if (!hasReadCurrentLedger && Retries.awaitRead(bank::refreshLedger, bank.getTimeout())) {
       hasReadCurrentLedger = true;
     }
     return Retries.awaitRead(() -> bank.findEntriesInRegion(keys), bank.getTimeout());

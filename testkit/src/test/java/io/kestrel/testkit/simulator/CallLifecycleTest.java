@@ -87,6 +87,7 @@ class CallLifecycleTest {
     GET_DAY_STATEMENT,
     GET_DIRECTORY,
     GET_DRAINED_LEDGER_HEAD,
+    REFRESH_LEDGER,
     GET_ENTRIES,
     GET_ENTRY,
     GET_GROUP_STATUS,
@@ -231,6 +232,7 @@ class CallLifecycleTest {
       case GET_DAY_STATEMENT -> bank.getDayStatement(ACCOUNT, date, 0, 1);
       case GET_DIRECTORY -> bank.getDirectory();
       case GET_DRAINED_LEDGER_HEAD -> bank.getDrainedLedgerHead();
+      case REFRESH_LEDGER -> bank.refreshLedger();
       case GET_ENTRIES -> bank.getEntries(position, 1);
       case GET_ENTRY -> bank.getEntry(position);
       case GET_GROUP_STATUS -> bank.getGroupStatus(proposeGroup(bank, ID));
