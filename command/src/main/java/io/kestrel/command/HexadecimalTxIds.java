@@ -1,6 +1,5 @@
 package io.kestrel.command;
 
-
 import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.protocol.transfer.KeyPolicy;
