@@ -71,7 +71,7 @@ The replicas also logged 403 slow seconds for a change of leader and 146 for a c
 
 Nothing was made faster after this measurement, because lost data and wrong answers come first. In the order of their effect:
 
-1. The tail on one machine needs fewer bytes per transfer, or a disk per replica. On separate machines, 0.4.0's slowest 1% took [405 ms](../docs/performance.md#peak), which is within twice the limit.
+1. The tail on one machine needs fewer bytes per transfer, or a disk per replica. On separate machines, 0.4.0's slowest 1% took [405 ms](reference-runs-0.4.0.md#the-second-question), which is within twice the limit.
 2. The replicas use almost four times the least CPU time, and half of it is in the replica threads. [The rounds](round-cost.md) cost most.
 3. Under an overload of signatures, healthy leaders and coordinators are replaced.
 
