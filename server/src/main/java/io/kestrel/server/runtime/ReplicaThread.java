@@ -5,6 +5,8 @@ import io.kestrel.protocol.runtime.Scheduler;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.AbstractEventExecutor;
 import io.netty.util.concurrent.SingleThreadEventExecutor;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,14 +27,22 @@ public final class ReplicaThread implements Scheduler, Executor {
   private final long originNanos;
   private final CompletableFuture<Void> termination;
 
+  /** The threads from {@link #createSibling}, which share this list. */
+  private final List<Thread> siblingThreads;
+
   /** The tasks of one period share a timer. Guarded by this. */
   private final Map<Long, List<Runnable>> tasksByPeriodNanos = new HashMap<>();
 
   public ReplicaThread(EventLoop loop) {
-    this(loop, System.nanoTime(), new CompletableFuture<>());
+    this(loop, System.nanoTime(), new CompletableFuture<>(), new CopyOnWriteArrayList<>());
   }
 
-  private ReplicaThread(EventLoop loop, long originNanos, CompletableFuture<Void> termination) {
+  private ReplicaThread(
+      EventLoop loop,
+      long originNanos,
+      CompletableFuture<Void> termination,
+      List<Thread> siblingThreads) {
+    this.siblingThreads = siblingThreads;
     this.loop = loop;
     this.originNanos = originNanos;
     this.termination = termination;
@@ -40,7 +50,17 @@ public final class ReplicaThread implements Scheduler, Executor {
 
   /** Returns a thread of the same replica on {@code otherLoop}. Either one's failure stops both. */
   ReplicaThread createSibling(EventLoop otherLoop) {
-    return new ReplicaThread(otherLoop, originNanos, termination);
+    otherLoop.execute(() -> siblingThreads.add(Thread.currentThread()));
+    return new ReplicaThread(otherLoop, originNanos, termination, siblingThreads);
+  }
+
+  /** Returns the total CPU time of the threads from {@link #createSibling}, except the caller. */
+  long getSiblingsRunNanos() {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    return siblingThreads.stream()
+        .filter(thread -> !thread.equals(Thread.currentThread()))
+        .mapToLong(thread -> Math.max(0, threads.getThreadCpuTime(thread.threadId())))
+        .sum();
   }
 
   public EventLoop getLoop() {

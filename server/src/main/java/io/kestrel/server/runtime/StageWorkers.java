@@ -13,11 +13,12 @@ final class StageWorkers implements Workers {
 
   private final WorkerPools pools;
   private final ReplicaThread stageThread;
-  private final CpuPressureSampler pressureSampler = CpuPressureSampler.createForCallingThread();
+  private final CpuPressureSampler pressureSampler;
   private final AtomicInteger queuedCheckCount = new AtomicInteger();
   private volatile long lastWakeupNanos = System.nanoTime();
 
   StageWorkers(WorkerPools pools, ReplicaThread stageThread) {
+    pressureSampler = CpuPressureSampler.createForCallingThread(stageThread::getSiblingsRunNanos);
     this.pools = pools;
     this.stageThread = stageThread;
   }

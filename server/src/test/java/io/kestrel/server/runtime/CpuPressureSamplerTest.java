@@ -14,7 +14,7 @@ class CpuPressureSamplerTest {
   @Test
   void relatesTheWaitToTheRunTimeSinceThePreviousSample() throws IOException {
     Path file = Files.writeString(directory.resolve("schedstat"), "1000 250 7\n");
-    CpuPressureSampler sampler = new CpuPressureSampler(file, () -> 1);
+    CpuPressureSampler sampler = new CpuPressureSampler(file, () -> 1, () -> 0);
     assertThat(sampler.samplePercent()).isEqualTo(25);
 
     Files.writeString(file, "1100 550 9\n");
@@ -24,8 +24,16 @@ class CpuPressureSamplerTest {
   }
 
   @Test
+  void workThatMovesToAnotherStageAddsNoPressure() throws IOException {
+    Path file = Files.writeString(directory.resolve("schedstat"), "400 250 7\n");
+
+    assertThat(new CpuPressureSampler(file, () -> 1, () -> 600).samplePercent()).isEqualTo(25);
+  }
+
+  @Test
   void reportsNoPressureWithoutStatistics() {
-    assertThat(new CpuPressureSampler(directory.resolve("absent"), () -> 1).samplePercent())
+    assertThat(
+            new CpuPressureSampler(directory.resolve("absent"), () -> 1, () -> 0).samplePercent())
         .isZero();
     assertThat(new CoreLoadSampler(directory).sampleLoad()).isOne();
   }
@@ -34,8 +42,8 @@ class CpuPressureSamplerTest {
   void waitBesideIdleCoresIsLittlePressure() throws IOException {
     Path file = Files.writeString(directory.resolve("schedstat"), "1000 900 7\n");
 
-    assertThat(new CpuPressureSampler(file, () -> 0.5).samplePercent()).isEqualTo(33);
-    assertThat(new CpuPressureSampler(file, () -> 0.9).samplePercent()).isEqualTo(90);
+    assertThat(new CpuPressureSampler(file, () -> 0.5, () -> 0).samplePercent()).isEqualTo(33);
+    assertThat(new CpuPressureSampler(file, () -> 0.9, () -> 0).samplePercent()).isEqualTo(90);
   }
 
   @Test

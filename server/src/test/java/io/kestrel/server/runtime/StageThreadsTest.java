@@ -78,6 +78,18 @@ class StageThreadsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void orderingSeesTheRunningTimeOfTheOtherThreads(int threadCount) {
+    StageThreads threads = new StageThreads(loops, threadCount);
+    threads.start();
+    threads.awaitResponses().join();
+    ReplicaThread ordering = threads.getThread(StageId.ORDERING);
+
+    assertThat(ordering.submitQuery(ordering::getSiblingsRunNanos).join() > 0)
+        .isEqualTo(threadCount > 1);
+  }
+
   private static CompletableFuture<Thread> findThread(StageThreads threads, StageId stage) {
     return threads.getThread(stage).submitQuery(Thread::currentThread);
   }
