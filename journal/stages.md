@@ -51,3 +51,68 @@ and a stage has its own, separately drawn cost.
 - **A status that mixed two moments.** Ordering combined the newest view with a status of sync that was up to a tick older. After a retirement it showed the new network epoch with no entry to read back,
   which is when `status --wait` releases the retired disks. `DiskReadBackTest` lost entries that way. The status now precedes the result of every cut with a command. The rule: values that are read together travel together, or in the safe order.
 - **A false leak.** `PeerMessageFuzzTest` saw a replica grow by 2.4 MB under a flood, in three draws. Its batches and its ledger grew as before. The arrays of executed links had passed a power of two, and doubled. They now grow by an eighth.
+
+## Measurements
+
+Release 0.5.0 (`2cd58094`) alternated with this one on an otherwise idle virtual machine with 32 AMD EPYC cores. Each side used its own runner and SDK,
+so the figures include admission and the cheaper execution. No report had a violation or an error, and no log had an error line. Nothing ran on 12 cores.
+
+### Peak
+
+`kestrel bench workloads/peak.toml --report-only`, with all data on one ext4 disk. The runner gives each of the 38 replicas two processors, so **they had two stage threads**.
+
+| commit | p50, ms | p99, ms | median second's p99, ms | replicas' CPU, s | largest RSS, MiB | per signature | `view_changed` | `drain_changed` (impairments) | `request_not_admitted` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `2cd58094` | 360 | 1,475 | 402 | 2,838 | 579 | 4.0 | 34 | 13 (6) | |
+| `37e46cc9` | 366 | 1,199 | 416 | 2,624 | 685 | 4.3 | 10 | 12 (3) | 1,868 |
+| `2cd58094` | 355 | 1,089 | 403 | 2,763 | 543 | 3.7 | 0 | 10 (2) | |
+| `37e46cc9`, 2.5% steal | 393 | 1,533 | 450 | 2,765 | 633 | 5.0 | 0 | 8 (1) | 1,646 |
+| `2cd58094` | 351 | 1,165 | 386 | 2,685 | 699 | 3.8 | 14 | 20 (7) | |
+| `37e46cc9` | 369 | 1,538 | 412 | 2,602 | 574 | 4.4 | 11 | 16 (5) | 2,065 |
+
+No transfer was refused, and `term_changed`, `stage_message_dropped` and `api_cuts_skipped` stayed at 0. **The median run takes 5% less CPU time, but its p50 is 14 ms worse.** The ranges of the p99 overlap.
+Drains are no more frequent than before. In the last run, five replicas of two regions drained within two seconds, and Lagos changed its leader without a fault. The logs were not kept, so the symptom is unknown.
+
+Our first guess for the p50 was admission. A control points to the second thread instead: the same file without events, with `warmup_s = 25` and `duration_s = 15`. Each row is **one run**, without refusals.
+
+| commit | stage threads | p50 in Frankfurt, Singapore, ms | p99, ms | Frankfurt's `certification`, `batch_wait`, ms | replicas' CPU, s | per signature |
+| --- | --- | --- | --- | --- | --- | --- |
+| `2cd58094` | | 281, 359 | 447 | 60, 44 | 988 | 3.8 |
+| `ae4ff0b4` | 2 | 307, 380 | 487 | 78, 55 | 963 | 4.4 |
+| `ae4ff0b4` | 1 | 274, 354 | 504 | 58, 43 | 988 | 3.7 |
+
+Most of the difference arises before certification. We have not traced it.
+
+### One region with idle cores
+
+`kestrel bench steps.toml --report-only --data-directory /dev/shm` (tmpfs), with `[tuning] stage_threads` appended for `ae4ff0b4`. No process was pinned.
+
+```toml
+seed = 23
+warmup_s = 12
+duration_s = 24
+topology = { replicas = { frankfurt = 4 } }
+population = { banks = 40, accounts_per_bank = 500 }
+
+[traffic]
+rate = [[-12, 20000], [-2, 500000], [4, 500000], [4.01, 700000], [8, 700000], [8.01, 900000], [12, 900000],
+        [12.01, 1100000], [16, 1100000], [16.01, 1300000], [20, 1300000], [20.01, 1500000]]
+```
+
+A step gives thousands of receipts per second and, if nothing was refused, the worst second's p99.
+
+| commit | stage threads | at 500,000/s | at 700,000/s | the four steps above | replicas' CPU, s | largest RSS, MiB | per signature | `view_changed`, `drain_changed` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `2cd58094` | | 499; 105 ms | 408; refusals | 336 to 425 | 357 | 979 | 177 | 52, 3 |
+| `ae4ff0b4` | 1 | 503; 153 ms | 515; refusals | 462 to 531 | 314 | 704 | 203 | 0, 0 |
+| `ae4ff0b4` | 1 | 504; 181 ms | 534; refusals | 477 to 520 | 308 | 680 | 203 | 0, 0 |
+| `ae4ff0b4` | 3 | 501; 100 ms | 695; 120 ms | 602 to 691 | 377 | 838 | 219 | 4, 1 |
+| `ae4ff0b4` | 3 | 498; 111 ms | 697; 107 ms | 668 to 734 | 359 | 857 | 219 | 4, 1 |
+
+**Three threads carry 700,000/s; one thread and 0.5.0 carry 500,000/s.** The steps are coarse and last only 4 s.
+
+- The script's timeout of 110 s was too short, and ended all nine runs. These five had written their reports. The other four were still checking the ledger, and gave no figures: two of 0.5.0, and one with each number of threads.
+- Averaged over all steps, the single thread ran 84% of the time. Of three, `ordering` ran 54 to 56%, `api` 32% and `execution` 29 to 30%, each in its busiest replica.
+- The load generator was a limit too: its busiest SDK thread ran 75 to 81%, and submissions were issued 12 to 18 s late at p99. The rates under overload may therefore understate the replicas.
+- With three threads, each run had one drain and one change of leader without a fault. With one thread, neither had. We suspect the limit of 200 ms on execution's lag, but did not record the cause or the step.
+  `term_changed`, `stage_message_dropped` and `api_cuts_skipped` stayed at 0.
