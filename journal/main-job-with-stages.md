@@ -72,6 +72,7 @@ The order is a judgement of their effect on the p99. None was confirmed by remov
    and a full collection takes up to 459 ms. In "after 1" and "fixed", five leaders were replaced within a second of their own full collection.
 4. **The pacer reads the split as CPU pressure. This is a regression.** Pressure is the voting thread's wait for a core over its running time. The wait stayed and the running time halved.
    We sampled both each second in "before 3" and "after 3", and applied `BatchPacer`'s formula. A transfer waits for about three batches, so this offsets what the threads gain.
+   `9d2868ec` has a fix: it divides the wait by the running time of all stage threads. It ran [on one machine](stages.md#peak-after-the-fixes-to-admission-and-cpu-pressure), but **not on separate machines**; the figures here predate it.
 
    | before, after | Frankfurt | Singapore | São Paulo |
    | --- | --- | --- | --- |

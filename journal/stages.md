@@ -83,6 +83,27 @@ Our first guess for the p50 was admission. A control points to the second thread
 
 Most of the difference arises before certification. We have not traced it.
 
+### Peak after the fixes to admission and CPU pressure
+
+In `9d2868ec`, [admission](admission.md) allows for slow rounds, and CPU pressure is the ordering thread's wait divided by the running time of all stage threads instead of its own
+([the cause](main-job-with-stages.md#the-next-bottlenecks), item 4). It also has a few other fixes since `37e46cc9`. The command is the same, on a fresh machine of the same type, with the AOT caches created beforehand. These are all six runs, in order.
+
+| commit | p50, ms | p99, ms | median second's p99, ms | replicas' CPU, s | largest RSS, MiB | per signature | `view_changed` | `drain_changed` | `request_not_admitted` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `2cd58094` | 358 | 1,170 | 408 | 2,854 | 537 | 3.9 | 47 | 12 | |
+| `9d2868ec` | 356 | 1,034 | 398 | 2,881 | 584 | 3.8 | 7 | 12 | 346 |
+| `2cd58094` | 348 | 1,195 | 389 | 2,674 | 542 | 3.7 | 28 | 16 | |
+| `9d2868ec`, 4.6% steal | 375 | 1,325 | 429 | 2,736 | 671 | 4.3 | 19 | 16 | 522 |
+| `2cd58094` | 347 | 993 | 386 | 2,602 | 559 | 3.8 | 17 | 32 | |
+| `9d2868ec` | 357 | 1,248 | 397 | 2,777 | 712 | 3.9 | 14 | 14 | 521 |
+
+No transfer was refused, no report had a violation or an error, and `term_changed`, `stage_message_dropped` and `api_cuts_skipped` stayed at 0.
+
+- **The median run's p50 is 9 ms worse than that of 0.5.0, and it takes 4% more CPU time.** Both medians lie within the range of 0.5.0, and the ranges of the p99 overlap. Each run took more CPU time than the run of 0.5.0 before it, by 1 to 7%.
+- **The 5% of CPU time that `37e46cc9` saved is gone.** Transfers per signature are back at the level of 0.5.0, except in the run with steal; the other two had at most 0.33% steal.
+  This suggests that the saving came from slower pacing. The fixes were not measured separately, and the two commits did not alternate with each other.
+- `request_not_admitted` fell to about a quarter, but not to 0.
+
 ### One region with idle cores
 
 `kestrel bench steps.toml --report-only --data-directory /dev/shm` (tmpfs), with `[tuning] stage_threads` appended for `ae4ff0b4`. No process was pinned.
