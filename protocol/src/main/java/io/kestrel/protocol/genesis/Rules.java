@@ -21,8 +21,11 @@ public record Rules(int version) {
   /** The rules of Kestrel 0.5.0. */
   public static final int V5 = 5;
 
+  /** The rules of Kestrel 0.6.0. */
+  public static final int V6 = 6;
+
   /** The newest version that this software executes, and the one that a new network starts with. */
-  public static final int LATEST = V5;
+  public static final int LATEST = V6;
 
   /** The largest version that the formats can hold. */
   public static final int MAX_VERSION = 9999;
