@@ -4,7 +4,10 @@
 In Sydney a cut executed 11.8 ms after it arrived at the median, and 27 ms at p95, mostly waiting for Singapore's header.
 
 **Design.** Each voter signs once the cut is on its disk, and a quorum of signatures counts as the cluster's acceptance. A prepare phase is needless, since the cut is already unique.
-[protocol.md](../docs/protocol.md#acceptance-by-votes) has the rules.
+
+**Deleted in 0.6.0.** `70f96074` is the last commit with the package, `models/acceptance.pml` and the rules in `docs/protocol.md`. The 738 lines saved about 10 ms,
+and were off by default, because [on shared cores they gained nothing](pacing.md). Their rules for barriers ran in every network all the same, and [acceptors](acceptors.md) would have added a case to each.
+Without those rules, a change of term could omit a cut that only votes had committed. So a network that used them restarts once without the setting before it upgrades: a restart nonce is a barrier, which imports every voted cut.
 
 ## What earlier versions got wrong
 

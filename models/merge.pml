@@ -6,9 +6,6 @@
  * any later term, which covers all complaints, delays, crashes and partitions. It checks that the
  * committed cuts form one sequence. It does not model which batches a cut covers.
  *
- * With VOTES, a cluster may also accept a cut of its term without a header. Its headers of later
- * terms then import that cut, which acceptance.pml checks, and so does whoever imports them.
- *
  * Only the acceptors of a network epoch coordinate and count; see journal/acceptors.md. Every region
  * executes and issues receipts, so executedCut stands for the replicas of all regions. A demoted or
  * retired acceptor may continue in the old network epoch for any time.
@@ -27,9 +24,6 @@
 #endif
 #ifndef EPOCH_CHANGE
 #define EPOCH_CHANGE 0          /* 1: any cut may order the change to NEXT_ACCEPTORS */
-#endif
-#ifndef VOTES
-#define VOTES 0
 #endif
 #ifndef REGION_COUNT
 #define REGION_COUNT (CLUSTER_COUNT + EPOCH_CHANGE)
@@ -59,22 +53,19 @@
 #define EARLIER_EPOCH_JOINS_TERM        6
 #define EARLIER_EPOCH_COMMITS           7
 #define EPOCH_ENTERED_BEFORE_COMMIT     8
-#define VOTED_CUT_NOT_IMPORTED          9
-#define VOTE_IN_LEFT_TERM               10
-#define NON_ACCEPTOR_COMMITS            11
-#define NON_ACCEPTOR_COUNTS_ITSELF      12
-#define NON_ACCEPTOR_JOINS_TERM         13
-#define NON_ACCEPTOR_COORDINATES        14
-#define NON_ACCEPTOR_VOTES              15
-#define PARENT_FROM_NON_ACCEPTOR        16
-#define OLD_MAJORITY_SIZE               17
-#define DEMOTED_REGION_COMMITS          18
-#define NEXT_ACCEPTORS_COMMIT_CHANGE    19
-#define CHANGE_WITHOUT_LAST_CUT         20
-#define PROMOTED_REGION_KEEPS_CUT       21
-#define HALF_IS_MAJORITY                22
-#define OLD_ACCEPTORS_COMMIT            23
-#define LOSING_CHANGE_APPLIED           24
+#define NON_ACCEPTOR_COMMITS            9
+#define NON_ACCEPTOR_COUNTS_ITSELF      10
+#define NON_ACCEPTOR_JOINS_TERM         11
+#define NON_ACCEPTOR_COORDINATES        12
+#define PARENT_FROM_NON_ACCEPTOR        13
+#define OLD_MAJORITY_SIZE               14
+#define DEMOTED_REGION_COMMITS          15
+#define NEXT_ACCEPTORS_COMMIT_CHANGE    16
+#define CHANGE_WITHOUT_LAST_CUT         17
+#define PROMOTED_REGION_KEEPS_CUT       18
+#define HALF_IS_MAJORITY                19
+#define OLD_ACCEPTORS_COMMIT            20
+#define LOSING_CHANGE_APPLIED           21
 #ifndef MUTATION
 #define MUTATION NO_MUTATION
 #endif
@@ -113,7 +104,6 @@ byte parentCut[CUT_LIMIT];
 byte orderedAcceptors[CUT_LIMIT];       /* not 0 if the cut is the first on its path to order a change */
 bit isVoid[CUT_LIMIT];          /* the cut descends from one that ends its network epoch */
 bit isProposed[CUT_LIMIT];
-byte votingClusters[CUT_LIMIT]; /* the set of clusters in which a quorum has voted for the cut */
 byte executedCut;               /* the latest committed cut that is not void */
 byte acceptors[2];              /* by network epoch; 0 until a region has entered it */
 byte coordinators[2 * TERM_COUNT];
@@ -193,21 +183,6 @@ inline chooseImports() {
   }
 }
 
-/* The import rule, as far as it concerns the cuts that were accepted by votes. */
-inline requireVotedCuts() {
-  for (cut : FIRST_CUT(EPOCH(term) * TERM_COUNT) .. FIRST_CUT(term) - 1) {
-    for (peer : 0 .. REGION_COUNT - 1) {
-      if
-      :: (votingClusters[cut] >> peer & 1) && MUTATION != VOTED_CUT_NOT_IMPORTED &&
-         (peer == cluster || imported[peer].term > CUT_TERM(cut)) &&
-         COORDINATOR(CUT_TERM(cut)) != cluster &&
-         imported[COORDINATOR(CUT_TERM(cut))].acceptedCut < cut -> goto finishStep
-      :: else
-      fi
-    }
-  }
-}
-
 /*
  * Only an acceptor's header imports the cut that it names, so only that makes the new cut cover its parent.
  * No header needs to import the previous network epoch's last cut, so a cut may cover less than that parent.
@@ -221,7 +196,6 @@ inline checkParentIsImported() {
 }
 
 inline proposeCut() {
-  requireVotedCuts();
   cut = FIRST_CUT(term);
   do
   :: cut < FIRST_CUT(term + 1) && isProposed[cut] -> cut++
@@ -284,13 +258,10 @@ inline computeFields() {
    (CUT_TERM(HEADER.acceptedCut) == CUT_TERM(cut) || MUTATION == TERMS_COUNTED_TOGETHER)) || \
   (MUTATION == EARLIER_EPOCH_COMMITS && HEADER.acceptedCut + TERM_COUNT * CUTS_PER_TERM == cut)))
 
-/* AcceptanceCollector: votes commit no cut that covers the end of the network epoch. */
-#define COUNTS_VOTES (!ENDS_EPOCH(cut) && !isVoid[cut])
-
 #define COUNTED_REGIONS (MUTATION == NEXT_ACCEPTORS_COMMIT_CHANGE && ENDS_EPOCH(cut) -> \
                          orderedAcceptors[cut] : acceptors[(MUTATION == OLD_ACCEPTORS_COMMIT -> 0 : CUT_EPOCH(cut))])
 #define IS_COUNTED(p) (CONTAINS(COUNTED_REGIONS, p) || MUTATION == NON_ACCEPTOR_COMMITS || \
-                       MUTATION == NON_ACCEPTOR_VOTES || (MUTATION == DEMOTED_REGION_COMMITS && IS_ACCEPTOR(p, 0)))
+                       (MUTATION == DEMOTED_REGION_COMMITS && IS_ACCEPTOR(p, 0)))
 
 /* CommitTracker: counts the acceptors of the cut's network epoch that have accepted it. */
 inline countAcceptances() {
@@ -298,9 +269,6 @@ inline countAcceptances() {
   for (peer : 0 .. REGION_COUNT - 1) {
     accepts = 0;
     for (height : 1 .. chains[peer].height) { accepts = accepts || COUNTS_FOR_CUT }
-    for (ancestor : cut .. FIRST_CUT(CUT_TERM(cut) + 1) - 1) {
-      accepts = accepts || (COUNTS_VOTES && (votingClusters[ancestor] >> peer & 1))
-    }
     count = count + (accepts && IS_COUNTED(peer))
   }
 }
@@ -380,17 +348,6 @@ inline appendNonAcceptorHeader() {
   fi
 }
 
-inline acceptByVotes() {
-  select (cut : 1 .. CUT_LIMIT - 1);
-  if
-  :: isProposed[cut] && COORDINATOR(CUT_TERM(cut)) != cluster &&
-     (IS_ACCEPTOR(cluster, CUT_EPOCH(cut)) || MUTATION == NON_ACCEPTOR_VOTES) &&
-     (CUT_TERM(cut) == term || MUTATION == VOTE_IN_LEFT_TERM) ->
-     d_step { votingClusters[cut] = votingClusters[cut] | 1 << cluster; executeCommittedCuts(); skip }
-  :: else
-  fi
-}
-
 init {
   d_step { setAcceptors(0, ACCEPTORS) }
   do
@@ -401,7 +358,6 @@ init {
        if
        :: EPOCH_CHANGE && EPOCH(term) == 0 -> enterNetworkEpoch()
        :: true
-       :: VOTES -> acceptByVotes(); goto finishStep
        fi;
        do
        :: TERM_IN_EPOCH(term) < (EPOCH(term) == 0 -> TERM_COUNT : NEXT_TERM_COUNT) - 1 -> term++

@@ -55,7 +55,6 @@ class ArchitectureTest {
               "command",
               "pool",
               "compact",
-              "acceptance",
               "proposal",
               "failover",
               "exchange",

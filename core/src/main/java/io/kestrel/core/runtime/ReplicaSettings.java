@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  *     attestations. It saves a message delay per batch, and is off because it doubles a large
  *     cluster's signature work. Turn it on in all replicas of a cluster that has cores to spare and
  *     slow links; see journal/bank-signature-checks.md.
- * @param acceptanceVotes whether this replica, as a leader, has its cluster accept cuts by votes.
- *     It saves about 10 ms per transfer, and is off because it adds signatures, messages and a sync
- *     to each round. Turn it on where each replica has its own machine; see journal/pacing.md.
  * @param wideAreaPayloads each constant says what it gains and when to choose it
  */
 public record ReplicaSettings(
@@ -36,7 +33,6 @@ public record ReplicaSettings(
     long orderingTimeoutNanos,
     long backfillBytesPerSecond,
     boolean everyVoterChecks,
-    boolean acceptanceVotes,
     WideAreaPayloads wideAreaPayloads) {
   public static ReplicaSettings createDefault(int clusterId, List<String> seedAddresses) {
     return new ReplicaSettings(
@@ -49,7 +45,6 @@ public record ReplicaSettings(
         TimeUnit.MILLISECONDS.toNanos(750),
         TimeUnit.MILLISECONDS.toNanos(1400),
         400_000_000,
-        false,
         false,
         WideAreaPayloads.ONE_COPY);
   }

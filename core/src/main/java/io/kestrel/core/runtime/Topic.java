@@ -17,7 +17,6 @@ public enum Topic {
   TRANSPORT(false),
   COMPACT_PROPOSALS(false),
   HEALTH(false),
-  ACCEPTANCES(false),
   READ_BARRIERS(false),
   CLOCK_READINGS(false),
   CLOCK_BOUNDS(false);

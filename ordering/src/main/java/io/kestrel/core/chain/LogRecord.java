@@ -63,7 +63,7 @@ public sealed interface LogRecord extends Encodable {
     }
   }
 
-  /** A cut whose commit a snapshot or votes have proved, without the headers that accept it. */
+  /** A cut whose commit a snapshot has proved, without the headers that accept it. */
   record CommittedCut(CutId cut) implements LogRecord {
     @Override
     public void encode(ByteWriter writer) {

@@ -144,11 +144,6 @@ public final class BatchExchange implements BatchFetcher, ChainListener {
             .anyMatch(id -> getFollower(id).isRelaying() || publisher.hasSubscribers(id));
   }
 
-  /** Returns the peers that get the own chain from this replica on a link with spare capacity. */
-  public List<PublicKey> listUncongestedSubscribers() {
-    return publisher.listUncongestedSubscribers(chains.getOwnClusterId());
-  }
-
   public void onMessage(PublicKey sender, byte[] bytes) {
     boolean local = directory.isLocalPeer(sender);
     switch (ByteReader.decode(bytes, ExchangeMessage::decode)) {

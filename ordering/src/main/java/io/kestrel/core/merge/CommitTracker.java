@@ -29,7 +29,7 @@ final class CommitTracker {
   /** For each term: the coordinator's newest cut that this replica holds. */
   private final NavigableMap<CutId, Long> heldHeights = new TreeMap<>();
 
-  /** For each term: the newest cut whose commit a certified snapshot or votes prove. */
+  /** For each term: the newest cut whose commit a certified snapshot proves. */
   private final NavigableMap<CutId, Long> provedHeights = new TreeMap<>();
 
   CommitTracker(ChainStore chains) {

@@ -157,16 +157,6 @@ public final class CutDispatcher implements ChainListener {
     finishInstallationIfExecuted();
   }
 
-  /**
-   * Commits {@code cut}, as acceptance votes prove. The log records that, so that a restart does
-   * not take the replica behind the state on which it has voted.
-   */
-  public void commitVotedCut(CutId cut) {
-    chains.storeCommittedCut(cut);
-    protocol.recordVotedCut(cut);
-    scheduleStep();
-  }
-
   @Override
   public void onBatchAppended(Chain chain, CertifiedBatch batch, Payload payload) {
     if (!payload.commands().isEmpty()) {

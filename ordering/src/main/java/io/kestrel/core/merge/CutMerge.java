@@ -18,7 +18,6 @@ public final class CutMerge implements MergeProtocol {
   private final TermRequestAge requestAge;
   private final MergePlanner planner;
   private final CommitTracker commitTracker;
-  private @Nullable CutId votedCut;
 
   public CutMerge(ChainStore chains, CutDispatcher dispatcher, ViewHolder views) {
     this.views = views;
@@ -41,18 +40,7 @@ public final class CutMerge implements MergeProtocol {
   @Override
   public @Nullable MergePlan createPlan(
       BatchHeader parent, long complainedTerm, boolean importAll) {
-    MergePlan plan = planner.createPlan(parent, complainedTerm, importAll);
-    return plan != null && !plan.urgent() && confirmsVotedCut(parent, plan)
-        ? new MergePlan(plan.imports(), plan.merge(), /* urgent= */ true, plan.full())
-        : plan;
-  }
-
-  /** This replica has executed the cut, but those that missed the votes wait for the headers. */
-  private boolean confirmsVotedCut(BatchHeader parent, MergePlan plan) {
-    return votedCut != null
-        && votedCut.isAfter(parent.merge().acceptedCut())
-        && !votedCut.isAfter(plan.merge().acceptedCut())
-        && !isCommittedByHeaders(votedCut);
+    return planner.createPlan(parent, complainedTerm, importAll);
   }
 
   @Override
@@ -82,22 +70,6 @@ public final class CutMerge implements MergeProtocol {
   @Override
   public void recordCommitted(CutId cut) {
     commitTracker.recordCommitted(cut);
-  }
-
-  @Override
-  public void recordVotedCut(CutId cut) {
-    votedCut = cut;
-    commitTracker.recordCommitted(cut);
-  }
-
-  @Override
-  public long getAcceptedHeight(int clusterId, CutId term) {
-    return commitTracker.getAcceptedHeight(clusterId, term);
-  }
-
-  @Override
-  public boolean isCommittedByHeaders(CutId cut) {
-    return commitTracker.findMajorityHeight(views.getLedger().getTopology(), cut) >= cut.height();
   }
 
   @Override

@@ -47,21 +47,6 @@ public interface MergeProtocol {
   /** Reports that a certified snapshot proves the commit of {@code cut}, which need not be held. */
   void recordCommitted(CutId cut);
 
-  /** Reports that acceptance votes prove the commit of {@code cut}, which this replica holds. */
-  default void recordVotedCut(CutId cut) {}
-
-  /**
-   * Returns the highest cut of the term of {@code term} that the cluster's headers accept, or 0.
-   */
-  default long getAcceptedHeight(int clusterId, CutId term) {
-    return 0;
-  }
-
-  /** Returns whether the headers of a majority of clusters accept {@code cut}. */
-  default boolean isCommittedByHeaders(CutId cut) {
-    return false;
-  }
-
   /** Returns committed cuts that follow {@code lastCut}, oldest first and without a gap. */
   List<Cut> findCommittedCuts(Topology topology, CutId lastCut);
 }

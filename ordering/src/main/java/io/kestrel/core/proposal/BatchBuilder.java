@@ -1,7 +1,6 @@
 package io.kestrel.core.proposal;
 
 import io.kestrel.consensus.ChainTip;
-import io.kestrel.core.acceptance.AcceptanceGate;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.ClusterClock;
@@ -36,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Outside the coordinator, a batch that accepts a new cut may come early and one that only
  * carries requests comes late. The cluster so falls into step with the arriving cuts, and its
- * acceptance waits for no timer. While votes accept the cuts, requests wait for none.
+ * acceptance waits for no timer.
  */
 public final class BatchBuilder {
   /** Exceeds the most that commands take. The last request may extend beyond it. */
@@ -66,7 +65,6 @@ public final class BatchBuilder {
   private final ImportRules importRules;
   private final MergeProtocol protocol;
   private final BatchPacer pacer;
-  private final AcceptanceGate acceptanceGate;
   private @Nullable Hash proposedHash;
   private long lastBuildNanos;
   private long lastFullImportNanos;
@@ -84,7 +82,6 @@ public final class BatchBuilder {
       CutDispatcher dispatcher,
       ViewHolder views,
       BatchPacer pacer,
-      AcceptanceGate acceptanceGate,
       RequestPool requests,
       ControlRecordPool controlRecords,
       ReadBarriers readBarriers,
@@ -106,7 +103,6 @@ public final class BatchBuilder {
     this.importRules = new ImportRules(chains);
     this.protocol = dispatcher.getProtocol();
     this.pacer = pacer;
-    this.acceptanceGate = acceptanceGate;
     this.lastBuildNanos = scheduler.getMonotonicNanos() - settings.heartbeatIntervalNanos();
     this.lastFullImportNanos = lastBuildNanos;
   }
@@ -138,9 +134,10 @@ public final class BatchBuilder {
     if (getOldestRecordNanos(chain) != Long.MAX_VALUE
         || epochChanges.isDue(chain)
         || isBarrierDue(chain)) {
-      boolean awaitsCut = followingCuts && !acceptanceGate.hasVotedFor(plan.merge().acceptedCut());
+
       Chain coordinator = chains.findChain(plan.merge().acceptedCut().clusterId());
-      return lastBuildNanos + (awaitsCut ? pacer.getCutTimeoutNanos(coordinator) : intervalNanos);
+      return lastBuildNanos
+          + (followingCuts ? pacer.getCutTimeoutNanos(coordinator) : intervalNanos);
     }
     return lastBuildNanos + computeHeartbeatDelayNanos(chain, plan);
   }
@@ -247,7 +244,7 @@ public final class BatchBuilder {
                     plan.merge()));
     proposedHash = batch.getHeaderHash();
     wasLastBatchFull = isFull(payload);
-    return acceptanceGate.tryPrepare(batch.getHeader(), payload) ? batch : null;
+    return batch;
   }
 
   /** Returns whether another large request might not have fitted into {@code payload}. */

@@ -4,7 +4,6 @@ import io.kestrel.consensus.AgreementEngine;
 import io.kestrel.consensus.AgreementHost;
 import io.kestrel.consensus.AgreementStatus;
 import io.kestrel.consensus.ChainTip;
-import io.kestrel.core.acceptance.AcceptanceGate;
 import io.kestrel.core.chain.BatchFetcher;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;
@@ -58,7 +57,6 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
   private final ControlRecordPool controlRecords;
   private final BatchBuilder builder;
   private final ProposalValidator validator;
-  private final AcceptanceGate acceptanceGate;
   private final EpochKeys epochKeys;
   private final LeaderObserver leaderObserver;
   private final EvidenceRecorder evidence;
@@ -75,9 +73,6 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
   private @Nullable Batch lastStoredBatch;
   private @Nullable Cancellable batchTimer;
 
-  /** The highest missing batch that the leader has claimed to hold. */
-  private long leaderHeight;
-
   /** The view whose proposal {@link #validation} checks. */
   private long validationView;
 
@@ -85,7 +80,6 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
   private long proposalArrivalNanos;
 
   private long batchTimerNanos;
-  private long lastSyncNanos;
 
   /** When the newest vote state was written, or null if a certificate has followed it. */
   private @Nullable Long voteWriteNanos;
@@ -108,7 +102,6 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
       ControlRecordPool controlRecords,
       BatchBuilder builder,
       ProposalValidator validator,
-      AcceptanceGate acceptanceGate,
       LeaderObserver leaderObserver,
       EpochKeys epochKeys,
       EvidenceRecorder evidence,
@@ -124,7 +117,6 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
     this.controlRecords = controlRecords;
     this.builder = builder;
     this.validator = validator;
-    this.acceptanceGate = acceptanceGate;
     this.leaderObserver = leaderObserver;
     this.epochKeys = epochKeys;
     this.engineFactory = engineFactory;
@@ -190,15 +182,6 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
     return engine == null ? log.getVoteState() != null : engine.isRestartComplete();
   }
 
-  /** Returns whether the leader has certified a batch that this replica lacks. */
-  public boolean isBehindLeader() {
-    if (engine == null) {
-      return false;
-    }
-    announceTip(engine);
-    return leaderHeight > getOwnChain().getHeight();
-  }
-
   /** Returns the highest batch above the tip that this replica has voted to commit, if any. */
   public @Nullable BatchHeader findLockedHeader() {
     return engine == null ? null : engine.findLockedHeader();
@@ -207,11 +190,6 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
   /** Returns what slow disks and cores add to a commit, or 0 if no quorum responds. */
   public long getQuorumDelayNanos() {
     return engine == null ? 0 : engine.getLeaderTimeouts().quorumDelayNanos();
-  }
-
-  /** Returns how long the last write of the vote state took to become durable. */
-  public long getLastSyncNanos() {
-    return lastSyncNanos;
   }
 
   @Override
@@ -371,8 +349,8 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
     log.writeVoteState(
         voteState,
         () -> {
-          lastSyncNanos = scheduler.getMonotonicNanos() - startNanos;
-          TimedStep.LOG_SYNC.recordDuration(diagnostics, lastSyncNanos);
+          TimedStep.LOG_SYNC.recordDuration(
+              diagnostics, scheduler.getMonotonicNanos() - startNanos);
           onDurable.run();
         });
   }
@@ -391,14 +369,10 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
   @Override
   public void requestCatchUp(PublicKey peer, long height) {
     fetcher.recordClaim(peer, chains.getOwnClusterId(), height);
-    if (peer.equals(lastLeader)) {
-      leaderHeight = Math.max(leaderHeight, height);
-    }
   }
 
   @Override
   public void submitNonce(RestartNonce nonce) {
-    acceptanceGate.setRestartNonce(nonce);
     controlRecords.submitNonce(nonce);
   }
 
@@ -482,7 +456,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
   private void recordLeader(PublicKey leader) {
     if (!leader.equals(lastLeader)) {
       lastLeader = leader;
-      leaderHeight = 0;
+
       leaderObserver.onLeaderChanged();
       requests.onLeaderChanged();
       controlRecords.onLeaderChanged();

@@ -1,6 +1,5 @@
 package io.kestrel.core.proposal;
 
-import io.kestrel.core.acceptance.AcceptanceGate;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ClusterClock;
 import io.kestrel.core.chain.ViewHolder;
@@ -47,14 +46,12 @@ public final class ProposalValidator {
   private final ClusterClock clock;
   private final PaddingRules padding;
   private final BatchRateLimit rateLimit;
-  private final AcceptanceGate acceptanceGate;
 
   public ProposalValidator(
       SigningContext signing,
       PublicKey identityKey,
       PaddingRules padding,
       BatchRateLimit rateLimit,
-      AcceptanceGate acceptanceGate,
       ImportRules importRules,
       CutDispatcher dispatcher,
       ViewHolder views,
@@ -67,7 +64,6 @@ public final class ProposalValidator {
     this.identityKey = identityKey;
     this.padding = padding;
     this.rateLimit = rateLimit;
-    this.acceptanceGate = acceptanceGate;
     this.importRules = importRules;
     this.dispatcher = dispatcher;
     this.views = views;
@@ -137,8 +133,7 @@ public final class ProposalValidator {
         () -> verifyMergeFields(header, parent, complainedTerm, payload),
         () -> epochChanges.verifyEpochEnd(configuration, header.timestampMillis(), payload),
         requests.createDeadlineCheck(payload),
-        () -> rateLimit.tryAcquire(payload),
-        () -> verifyVotedCutImported(header, payload));
+        () -> rateLimit.tryAcquire(payload));
   }
 
   /**
@@ -181,14 +176,6 @@ public final class ProposalValidator {
     int networkEpoch = header.merge().networkEpoch();
     return networkEpoch <= views.getLedger().getTopology().networkEpoch()
         && importRules.holdsImports(header, views.getLedger().getTopology());
-  }
-
-  private boolean verifyVotedCutImported(BatchHeader header, Payload payload) {
-    require(
-        acceptanceGate.tryPrepare(header, payload),
-        "it is a barrier, and imports=%s leave out a cut that this replica may have voted for",
-        header.imports());
-    return true;
   }
 
   private void verifyComplaints(

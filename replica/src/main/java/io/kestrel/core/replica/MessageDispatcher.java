@@ -181,9 +181,7 @@ final class MessageDispatcher implements NetworkListener {
     if (directory.getEventLoopLagNanos() > MAX_DATAGRAM_LAG_NANOS) {
       return DeliveryMode.ORDERED;
     }
-    if (topic == Topic.ACCEPTANCES && !directory.isLocalPeer(peer)) {
-      return DeliveryMode.BEST_EFFORT;
-    }
+
     return topic == Topic.EXCHANGE && !directory.isLocalPeer(peer)
         ? ExchangeMessage.selectWideAreaMode(message)
         : DeliveryMode.ORDERED;

@@ -3,9 +3,6 @@ package io.kestrel.core.replica;
 import io.kestrel.consensus.AgreementEngine;
 import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.consensus.AgreementHost;
-import io.kestrel.core.acceptance.AcceptanceCollector;
-import io.kestrel.core.acceptance.AcceptanceGate;
-import io.kestrel.core.acceptance.AcceptanceVoter;
 import io.kestrel.core.admission.AdmissionPolicy;
 import io.kestrel.core.admission.WriteAvailability;
 import io.kestrel.core.chain.BatchFetcher;
@@ -63,7 +60,6 @@ final class Ordering {
   final EpochKeys epochKeys;
   final EvidenceRecorder evidence;
   final EpochChangeRules epochChanges;
-  final AcceptanceVoter acceptanceVoter;
   final PeerClockBounds peerClockBounds;
   final RegionClocks regionClocks;
 
@@ -74,8 +70,6 @@ final class Ordering {
   private final ClusterCoverage clusterCoverage;
   private final RequestChecker<PendingRequest> checker;
   private final CheckerSelection checkers;
-  private final AcceptanceGate acceptanceGate;
-  private final AcceptanceCollector acceptanceCollector;
 
   Ordering(
       SigningContext signing,
@@ -157,15 +151,11 @@ final class Ordering {
     epochChanges =
         new EpochChangeRules(
             settings.clusterId(), directory.getIdentityKey(), views, readiness, endedKeysErased);
-    acceptanceGate = new AcceptanceGate(chains, views);
     readBarriers =
         new ReadBarriers(
             directory.getIdentityKey(), chains, this::findLeader, environment.network());
     agreement = createAgreement(exchange);
-    acceptanceCollector =
-        new AcceptanceCollector(
-            signing, chains, state.dispatcher, views, directory, this::findLeader, environment);
-    acceptanceVoter = createAcceptanceVoter(exchange);
+
     readBarriers.setChangeListener(agreement::scheduleStep);
     readiness.setChangeListener(agreement::scheduleStep);
     checker.addListener(agreement::onRequestsChecked);
@@ -189,8 +179,6 @@ final class Ordering {
     state.chains.addListener(requests);
     state.chains.addListener(controlRecords);
     state.chains.addListener(epochChanges);
-    state.chains.addListener(acceptanceGate);
-    state.chains.addListener(acceptanceCollector);
     state.chains.addListener(agreement);
   }
 
@@ -201,22 +189,17 @@ final class Ordering {
   }
 
   void onRestored() {
-    acceptanceGate.onRestored();
     requests.onRestored();
     agreement.onRestored();
   }
 
   void start() {
-    boolean hasCoordinator = state.dispatcher.getProtocol().hasCoordinator();
-    if (hasCoordinator) {
-      acceptanceGate.start();
-    }
+
     agreement.start();
     clusterCoverage.start();
     regionClocks.start();
-    if (hasCoordinator) {
+    if (state.dispatcher.getProtocol().hasCoordinator()) {
       coordinatorMonitor.start();
-      state.chains.addListener(acceptanceVoter);
     }
   }
 
@@ -252,7 +235,6 @@ final class Ordering {
             state.dispatcher,
             state.views,
             pacer,
-            acceptanceGate,
             requests,
             controlRecords,
             readBarriers,
@@ -267,7 +249,6 @@ final class Ordering {
             new PaddingRules(
                 state.views, controlRecords.getCommandSlots(), environment.scheduler()),
             new BatchRateLimit(pacer, environment.scheduler()),
-            acceptanceGate,
             new ImportRules(state.chains),
             state.dispatcher,
             state.views,
@@ -286,7 +267,6 @@ final class Ordering {
         controlRecords,
         builder,
         validator,
-        acceptanceGate,
         new LeaderMonitor(
             builder,
             state.dispatcher,
@@ -300,24 +280,6 @@ final class Ordering {
         state.budgets,
         this::createEngine,
         environment);
-  }
-
-  private AcceptanceVoter createAcceptanceVoter(BatchExchange exchange) {
-    return new AcceptanceVoter(
-        signing,
-        acceptanceGate,
-        acceptanceCollector,
-        state.chains,
-        state.views,
-        state.log,
-        state.directory,
-        new AcceptanceVoter.Roles(
-            this::findLeader,
-            epochKeys::findSigningKey,
-            exchange::listUncongestedSubscribers,
-            agreement::getLastSyncNanos,
-            agreement::isBehindLeader),
-        settings.acceptanceVotes());
   }
 
   private AgreementEngine createEngine(AgreementHost host) {

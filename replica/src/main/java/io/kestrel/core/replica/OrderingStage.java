@@ -146,11 +146,7 @@ final class OrderingStage {
         Senders.OWN_CLUSTER,
         ownChain.peerClockBounds::onMessage);
     dispatcher.addRoute(StageId.ORDERING, Topic.HEALTH, Senders.OWN_CLUSTER, health::onMessage);
-    dispatcher.addRoute(
-        StageId.ORDERING,
-        Topic.ACCEPTANCES,
-        Senders.KNOWN_PEERS,
-        ownChain.acceptanceVoter::onMessage);
+
     dispatcher.addRoute(
         StageId.ORDERING,
         Topic.EXCHANGE,

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.kestrel.consensus.message.AgreementMessage;
-import io.kestrel.core.acceptance.AcceptanceMessage;
 import io.kestrel.core.api.checkpoint.CheckpointMessage;
 import io.kestrel.core.chain.LogRecord;
 import io.kestrel.core.command.ControlMessage;
@@ -34,7 +33,6 @@ class DecoderFuzzTest {
           bytes -> ByteReader.decode(bytes, ControlMessage::decode),
           bytes -> ByteReader.decode(bytes, CheckpointMessage::decode),
           bytes -> ByteReader.decode(bytes, Attestation::decode),
-          bytes -> ByteReader.decode(bytes, AcceptanceMessage::decode),
           DecoderFuzzTest::decodeExchangeMessage,
           SyncFrame::fromBytes,
           Snapshot::fromBytes,

@@ -20,7 +20,6 @@ public record Tuning(
     long orderingTimeoutNanos,
     long backfillBytesPerSecond,
     boolean everyVoterChecks,
-    boolean acceptanceVotes,
     WideAreaPayloads wideAreaPayloads,
     int verificationThreadCount,
     int stageThreadCount) {
@@ -47,7 +46,6 @@ public record Tuning(
           "ordering_timeout_ms",
           "backfill_bytes_per_s",
           "every_voter_checks",
-          "acceptance_votes",
           "wide_area_payloads",
           "verification_threads",
           "stage_threads");
@@ -84,9 +82,6 @@ public record Tuning(
             table
                 .getChild("every_voter_checks")
                 .readOrDefault(defaults.everyVoterChecks(), TomlValue::getBoolean),
-            table
-                .getChild("acceptance_votes")
-                .readOrDefault(defaults.acceptanceVotes(), TomlValue::getBoolean),
             table
                 .getChild("wide_area_payloads")
                 .readOrDefault(
@@ -137,7 +132,6 @@ public record Tuning(
         orderingTimeoutNanos,
         backfillBytesPerSecond,
         everyVoterChecks,
-        acceptanceVotes,
         wideAreaPayloads);
   }
 }

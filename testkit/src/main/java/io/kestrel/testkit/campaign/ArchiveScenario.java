@@ -39,7 +39,6 @@ public final class ArchiveScenario implements Scenario {
     simulation.setRunLayout(
         new RunLayout(
             1 + random.nextInt(2), random.nextBoolean() ? List.of(3, 5, 6) : List.of(3, 5, 7, 8)));
-    simulation.setAcceptanceVotes(_ -> RandomSettings.usesAcceptanceVotes(seed));
     if (seed % 4 == 3) {
       simulation.getBanks().enableSettlementTraffic();
     }

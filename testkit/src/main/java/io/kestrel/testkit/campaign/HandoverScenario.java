@@ -68,7 +68,6 @@ public final class HandoverScenario implements Scenario {
                 .withEngineName(
                     AgreementEngines.NAMES.get(random.nextInt(AgreementEngines.NAMES.size())))
                 .withSnapshotInterval(new SnapshotInterval(1_000, 1_000)));
-    simulation.setAcceptanceVotes(_ -> RandomSettings.usesAcceptanceVotes(seed));
     diagnostics = simulation.getLog().createDiagnostics("scenario");
   }
 

@@ -36,7 +36,6 @@ public final class IdRunScenario implements Scenario {
                 .withSnapshotInterval(new SnapshotInterval(20L << random.nextInt(3), 500)));
     simulation.setRunLayout(
         new RunLayout(1 + random.nextInt(2), List.of(3 + random.nextInt(2), 5, 6)));
-    simulation.setAcceptanceVotes(_ -> RandomSettings.usesAcceptanceVotes(seed));
     simulation.setCheckCostFactor(seed % 4 == 3 ? 2_000 : 1);
   }
 

@@ -37,7 +37,6 @@ final class IdentityScenario implements Scenario {
             .withSnapshotInterval(
                 new SnapshotInterval(20L << random.nextInt(5), 1_000L << random.nextInt(4)));
     simulation = new Simulation(settings, isUpgrade ? Rules.V3 : Rules.LATEST);
-    simulation.setAcceptanceVotes(_ -> RandomSettings.usesAcceptanceVotes(seed));
     // A high cost makes the voters share the verification of requests.
     simulation.setCheckCostFactor(random.nextInt(4) == 0 ? 2_000 : 1);
   }

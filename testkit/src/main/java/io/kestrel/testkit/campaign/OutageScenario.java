@@ -78,7 +78,6 @@ public final class OutageScenario implements Scenario {
             ? SnapshotInterval.DEFAULT
             : new SnapshotInterval(8L << random.nextInt(4), 500L << random.nextInt(3));
     simulation = new Simulation(drawn.withSnapshotInterval(interval));
-    simulation.setAcceptanceVotes(_ -> RandomSettings.usesAcceptanceVotes(seed));
     diagnostics = simulation.getLog().createDiagnostics("scenario");
     clusterIds = simulation.getGenesis().getTopology().clusterIds();
   }

@@ -40,9 +40,7 @@ public final class RandomScenario implements Scenario {
               new PacketConditions(
                   linkRandom.nextDouble(0.02), linkRandom.nextInt(1, 5), 0, variant == 2));
     }
-    long acceptanceVoteMask = random.nextBoolean() ? random.nextLong() : -random.nextInt(2);
-    simulation.setAcceptanceVotes(
-        replica -> (acceptanceVoteMask >> replica.getName().hashCode() & 1) != 0);
+
     // In every fourth seed, the voters of the busier clusters share the verification of requests.
     simulation.setCheckCostFactor(seed % 4 == 3 ? 2_000 : 1);
   }

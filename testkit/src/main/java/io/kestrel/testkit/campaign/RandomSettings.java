@@ -21,11 +21,6 @@ record RandomSettings(RandomGenerator random) {
         .withBatchInterval(Duration.ofMillis(10L << random.nextInt(4)));
   }
 
-  /** Alternates between blocks of 128 seeds, so that it is independent of the scenario's kind. */
-  static boolean usesAcceptanceVotes(long seed) {
-    return (seed & 128) != 0;
-  }
-
   private List<String> drawEngineNames(int clusterCount) {
     return random
         .ints(clusterCount, 0, AgreementEngines.NAMES.size())

@@ -69,7 +69,6 @@ public final class RotationScenario implements Scenario {
     String engineName = AgreementEngines.NAMES.get(random.nextInt(AgreementEngines.NAMES.size()));
     simulation =
         new Simulation(SimulationSettings.create(seed, voterCounts).withEngineName(engineName));
-    simulation.setAcceptanceVotes(_ -> RandomSettings.usesAcceptanceVotes(seed));
   }
 
   @Override

@@ -431,11 +431,7 @@ public final class SimulatedReplica {
         new Replica(
             simulation.getGenesis(),
             simulation.getKeys().getIdentityKey(member.name()),
-            simulation.createReplicaSettings(
-                clusterId,
-                pinnedConfiguration,
-                batchInterval,
-                simulation.usesAcceptanceVotes(this)),
+            simulation.createReplicaSettings(clusterId, pinnedConfiguration, batchInterval),
             hooks.decorateEnvironment(CompactProposalNetwork.wrapNetwork(environment), storage),
             stage -> Objects.requireNonNull(runtimes.get(stage)),
             storage,

@@ -33,7 +33,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +67,6 @@ public final class Simulation {
   private @Nullable Duration failoverTimeout;
   private int checkCostFactor = 1;
   private RunLayout runLayout = SimulatedStorage.SETTINGS.runLayout();
-  private Predicate<SimulatedReplica> acceptanceVotes = _ -> false;
 
   /** Creates the genesis and the formatted disks. Nothing runs until {@link #start}. */
   public Simulation(SimulationSettings settings) {
@@ -128,12 +126,6 @@ public final class Simulation {
     return this;
   }
 
-  /** Selects the replicas that have the setting {@code acceptanceVotes} from their next start. */
-  public Simulation setAcceptanceVotes(Predicate<SimulatedReplica> condition) {
-    acceptanceVotes = condition;
-    return this;
-  }
-
   /** Makes replicas estimate each request's check at {@code factor} times its cost, from now on. */
   public Simulation setCheckCostFactor(int factor) {
     checkCostFactor = factor;
@@ -151,10 +143,6 @@ public final class Simulation {
 
   int getCheckCostFactor() {
     return checkCostFactor;
-  }
-
-  boolean usesAcceptanceVotes(SimulatedReplica replica) {
-    return acceptanceVotes.test(replica);
   }
 
   /** Starts every replica, and runs until every replica knows the banks. */
@@ -422,10 +410,7 @@ public final class Simulation {
 
   /** An operator would list the current members' addresses as seeds. */
   ReplicaSettings createReplicaSettings(
-      int clusterId,
-      @Nullable PinnedConfiguration pin,
-      @Nullable Duration batchInterval,
-      boolean usesAcceptanceVotes) {
+      int clusterId, @Nullable PinnedConfiguration pin, @Nullable Duration batchInterval) {
     List<String> seeds =
         replicas.stream()
             .filter(
@@ -449,7 +434,6 @@ public final class Simulation {
         failoverTimeout == null ? defaults.orderingTimeoutNanos() : failoverTimeout.toNanos(),
         defaults.backfillBytesPerSecond(),
         settings.everyVoterChecks(),
-        usesAcceptanceVotes,
         settings.getPayloads(clusterId));
   }
 

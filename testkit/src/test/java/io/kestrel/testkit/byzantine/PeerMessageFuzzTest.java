@@ -148,7 +148,6 @@ class PeerMessageFuzzTest {
    */
   private void runScenario(long seed, boolean hasDeadline) {
     createNetwork(seed);
-    simulation.setAcceptanceVotes(replica -> replica.getClusterId() == 2);
     for (int clusterId = 0; clusterId < 3; clusterId++) {
       ScriptedLiar liar = new ScriptedLiar(simulation, simulation.getReplicas(clusterId).get(1));
       liar.setMessageRule(

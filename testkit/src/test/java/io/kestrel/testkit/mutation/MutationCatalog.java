@@ -27,7 +27,6 @@ final class MutationCatalog {
             listDeferralMutations(),
             listMergeMutations(),
             listNetworkEpochMutations(),
-            AcceptanceMutations.listMutations(),
             MembershipMutations.listMutations(),
             HandoverMutations.listMutations(),
             TimeoutMutations.listMutations(),

@@ -37,7 +37,6 @@ class BackPressureDeadlineTest {
   private ExchangeScenario scenario;
   private Simulation simulation;
   private int heavyBankId;
-  private boolean usesAcceptanceVotes;
   private MaxLatency heavyLatency = new MaxLatency();
   private MaxLatency otherLatency = new MaxLatency();
 
@@ -58,13 +57,6 @@ class BackPressureDeadlineTest {
 
     assertThat(onsetLatency.awaitMaxMillis()).isLessThan(850);
     assertThat(otherLatency.awaitMaxMillis()).isLessThan(500);
-  }
-
-  /** Acceptance votes must stay off a full link. */
-  @Test
-  void overloadDelaysOnlyItsSourceWithAcceptanceVotes() {
-    usesAcceptanceVotes = true;
-    overloadDelaysOnlyItsSource(SINGAPORE);
   }
 
   @ParameterizedTest
@@ -147,7 +139,7 @@ class BackPressureDeadlineTest {
   /** The seed also selects the region of the heavy bank. */
   private void startNetwork(long seed) {
     scenario = new ExchangeScenario(SimulationSettings.create(seed, 4, 4, 4));
-    simulation = scenario.simulation.setAcceptanceVotes(_ -> usesAcceptanceVotes);
+    simulation = scenario.simulation;
     heavyBankId = SimulatedBanks.getFirstBankId((int) (seed % REGION_COUNT));
   }
 

@@ -18,15 +18,13 @@ final class DeadlineScenario {
   private long maxLatencyMillis;
   private boolean isEveryTransferSaved = true;
 
-  DeadlineScenario(long seed, boolean usesAcceptanceVotes) {
-    this(seed, usesAcceptanceVotes, Duration.ZERO, Duration.ofSeconds(3));
+  DeadlineScenario(long seed) {
+    this(seed, Duration.ZERO, Duration.ofSeconds(3));
   }
 
-  DeadlineScenario(long seed, boolean usesAcceptanceVotes, Duration idlePeriod, Duration warmUp) {
-    simulation =
-        new Simulation(SimulationSettings.create(seed, 4, 4, 4, 4, 4))
-            .setAcceptanceVotes(_ -> usesAcceptanceVotes)
-            .start();
+  DeadlineScenario(long seed, Duration idlePeriod, Duration warmUp) {
+    simulation = new Simulation(SimulationSettings.create(seed, 4, 4, 4, 4, 4)).start();
+
     simulation.runFor(idlePeriod);
     submitTransfers(FRANKFURT, warmUp.plusMillis(37 * seed));
     resetMaxLatency();

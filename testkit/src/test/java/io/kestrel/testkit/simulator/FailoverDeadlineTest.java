@@ -11,21 +11,15 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The highest latency of the healthy regions while a machine or a region fails under load. */
 @Execution(ExecutionMode.CONCURRENT)
-@ParameterizedClass
-@ValueSource(booleans = {false, true})
 class FailoverDeadlineTest {
   /** A sync is two disk operations of up to this many milliseconds each. */
   private static final int SLOW_DISK_FACTOR = 100;
 
-  @Parameter boolean usesAcceptanceVotes;
   private Simulation simulation;
   private DeadlineScenario scenario;
 
@@ -80,7 +74,7 @@ class FailoverDeadlineTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void leaderIsReplacedWithoutAResend(long seed) {
-    scenario = new DeadlineScenario(seed, usesAcceptanceVotes, Duration.ZERO, Duration.ZERO);
+    scenario = new DeadlineScenario(seed, Duration.ZERO, Duration.ZERO);
     simulation = scenario.simulation;
     int clusterId = (int) seed % REGION_COUNT;
     SimulatedReplica leader = simulation.findLeader(clusterId);
@@ -204,7 +198,7 @@ class FailoverDeadlineTest {
   }
 
   private void startNetwork(long seed) {
-    scenario = new DeadlineScenario(seed, usesAcceptanceVotes);
+    scenario = new DeadlineScenario(seed);
     simulation = scenario.simulation;
   }
 

@@ -13,21 +13,15 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Latency, roles and diagnosis while voters are impaired but keep running. */
 @Execution(ExecutionMode.CONCURRENT)
-@ParameterizedClass
-@ValueSource(booleans = {false, true})
 class GrayFailureDeadlineTest {
   private static final Duration PAUSE = Duration.ofMillis(600);
 
   private DeadlineScenario scenario;
-  @Parameter boolean usesAcceptanceVotes;
   private Simulation simulation;
 
   static LongStream listSeeds() {
@@ -171,7 +165,7 @@ class GrayFailureDeadlineTest {
   }
 
   private void startNetwork(long seed, Duration idlePeriod) {
-    scenario = new DeadlineScenario(seed, usesAcceptanceVotes, idlePeriod, Duration.ofMillis(500));
+    scenario = new DeadlineScenario(seed, idlePeriod, Duration.ofMillis(500));
     simulation = scenario.simulation;
   }
 }
