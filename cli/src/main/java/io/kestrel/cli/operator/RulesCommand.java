@@ -34,7 +34,7 @@ public final class RulesCommand {
         "A quorum of each live region must have the version; a replica without it stops."
       },
       footer =
-          "%nExample:%n  kestrel rules activate 5 --sign-with second.key --profile operator.toml")
+          "%nExample:%n  kestrel rules activate 6 --sign-with second.key --profile operator.toml")
   static final class Activate extends GovernanceCommand {
     @Parameters(paramLabel = "VERSION", description = "The rules version; see 'kestrel status'.")
     private int rulesVersion;
