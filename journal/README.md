@@ -93,6 +93,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The model test of payments fails on 0.4.0](payment-model-test.md)
 - [Reservations, groups and returns outside execution](settlement-interfaces.md)
 - [Addresses that outlive the replicas](bootstrap-addresses.md)
+- [Containers](containers.md)
 - [What the TypeScript client trusted](typescript-trust.md)
 - [How long a transfer waits for others](client-batching.md)
 - [Which replicas a connection uses](replica-choice.md)

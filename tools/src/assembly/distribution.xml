@@ -21,6 +21,11 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
+      <source>../deploy/init-replica</source>
+      <outputDirectory>deploy</outputDirectory>
+      <fileMode>0755</fileMode>
+    </file>
+    <file>
       <source>src/assembly/environment.sh</source>
       <outputDirectory>lib</outputDirectory>
     </file>
@@ -48,6 +53,7 @@
         <include>workloads/**</include>
       </includes>
       <excludes>
+        <exclude>deploy/init-replica</exclude>
         <exclude>**/node_modules/**</exclude>
         <exclude>**/target/**</exclude>
         <exclude>clients/typescript/dist/**</exclude>

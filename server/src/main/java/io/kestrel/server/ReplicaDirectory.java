@@ -60,6 +60,46 @@ public record ReplicaDirectory(Path path) {
   }
 
   /**
+   * Returns the member file if every file that {@link #initialize} would create exists, or null.
+   *
+   * @param identityKey the expected identity, or null for any
+   * @throws InputException if the directory holds another replica than the arguments describe
+   */
+  public @Nullable MemberFile findInitialized(
+      Options options, @Nullable PrivateKey identityKey, boolean isFirstVoter) throws IOException {
+    if (!listReplicaFiles().stream()
+        .filter(file -> isFirstVoter || !file.equals(getDataDirectory()))
+        .allMatch(Files::exists)) {
+      return null;
+    }
+    MemberFile existing = MemberFile.read(getMemberFile());
+    Member member = existing.member();
+    requireEqual("region", existing.region(), options.region());
+    requireEqual("name", member.name(), options.name());
+    requireEqual("peer_address", member.peerAddress(), options.peerAddress());
+    requireEqual("api_address", member.apiAddress(), options.apiAddress());
+    requireEqual(
+        "identity_key",
+        member.identityKey(),
+        Ed25519.INSTANCE.derivePublicKey(
+            identityKey == null
+                ? KeyFiles.readPrivateKey(path.resolve(IDENTITY_KEY_FILE))
+                : identityKey));
+    if (isFirstVoter) {
+      requireEqual("first_voter", existing.isFirstVoter(), true);
+    }
+    return existing;
+  }
+
+  private void requireEqual(String key, Object actual, Object expected) {
+    if (!actual.equals(expected)) {
+      throw new InputException(
+          "%s describes a replica with %s=%s, expected %s; choose another directory"
+              .formatted(getMemberFile(), key, actual, expected));
+    }
+  }
+
+  /**
    * Creates the files of a new replica.
    *
    * <p>Only here does a data directory become able to vote without a restart nonce. That is safe

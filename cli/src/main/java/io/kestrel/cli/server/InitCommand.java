@@ -3,10 +3,12 @@ package io.kestrel.cli.server;
 import io.kestrel.command.AddressConverter;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.core.runtime.PinnedConfiguration;
+import io.kestrel.protocol.crypto.KeyFiles;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.server.ReplicaDirectory;
 import io.kestrel.server.config.MemberFile;
+import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -27,7 +29,8 @@ import picocli.CommandLine.TypeConversionException;
     name = "init",
     description = {
       "Create a replica's keys, configuration and data directory.",
-      "Run it on the replica's own machine. Only member.toml, which is public, leaves it."
+      "Run it on the replica's own machine. Only member.toml, which is public, leaves it.",
+      "If the directory already holds this replica, nothing changes."
     },
     sortOptions = false,
     footer = {
@@ -96,6 +99,13 @@ public final class InitCommand implements Callable<Integer> {
   private boolean firstVoter;
 
   @Option(
+      names = "--identity-key-file",
+      paramLabel = "FILE",
+      description =
+          "Copy this key instead of generating one: for a joiner, or after the loss of a disk.")
+  private @Nullable Path identityKeyFile;
+
+  @Option(
       names = "--genesis",
       paramLabel = "FILE",
       description =
@@ -127,11 +137,14 @@ public final class InitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    SecureRandom random = new SecureRandom();
-    List<PrivateKey> epochKeys =
-        Stream.generate(() -> PrivateKey.generate(random))
-            .limit(firstVoter ? ReplicaDirectory.FIRST_EPOCH_KEY_COUNT : 0)
-            .toList();
+    if (firstVoter && identityKeyFile != null) {
+      // A first voter votes without a restart nonce, which is safe only for a new identity.
+      throw new InputException(
+          "--first-voter with --identity-key-file, expected only one; a first voter generates its"
+              + " own key");
+    }
+    PrivateKey suppliedKey =
+        identityKeyFile == null ? null : KeyFiles.readPrivateKey(identityKeyFile);
     Path genesisPath = genesisFile == null ? Path.of("genesis.toml") : genesisFile.toAbsolutePath();
     var options =
         new ReplicaDirectory.Options(
@@ -145,18 +158,21 @@ public final class InitCommand implements Callable<Integer> {
             seedAddresses,
             pinnedConfiguration);
     ReplicaDirectory replica = new ReplicaDirectory(directory);
-    MemberFile memberFile = replica.initialize(options, PrivateKey.generate(random), epochKeys);
+    MemberFile existing = replica.findInitialized(options, suppliedKey, firstVoter);
+    MemberFile memberFile =
+        existing == null ? createReplica(replica, options, suppliedKey) : existing;
 
     PublicKey identityKey = memberFile.member().identityKey();
     output.print(
         new Result(identityKey, replica.getConfigurationFile(), replica.getMemberFile()),
         """
-        Created replica %s with identity key %s.
+        %s replica %s with identity key %s.
         1. Pass %s to %s.
         2. Make sure that the genesis is at %s.
         3. Run: kestrel server --config %s
         """
             .formatted(
+                existing == null ? "Created" : "Kept the unchanged",
                 name,
                 identityKey,
                 replica.getMemberFile(),
@@ -166,5 +182,17 @@ public final class InitCommand implements Callable<Integer> {
                 directory.resolve(genesisPath),
                 replica.getConfigurationFile()));
     return ExitCode.OK;
+  }
+
+  private MemberFile createReplica(
+      ReplicaDirectory replica, ReplicaDirectory.Options options, @Nullable PrivateKey suppliedKey)
+      throws IOException {
+    SecureRandom random = new SecureRandom();
+    List<PrivateKey> epochKeys =
+        Stream.generate(() -> PrivateKey.generate(random))
+            .limit(firstVoter ? ReplicaDirectory.FIRST_EPOCH_KEY_COUNT : 0)
+            .toList();
+    return replica.initialize(
+        options, suppliedKey == null ? PrivateKey.generate(random) : suppliedKey, epochKeys);
   }
 }

@@ -33,6 +33,9 @@ public final class KeyFiles {
 
   private static final Set<PosixFilePermission> OWNER_ALL =
       PosixFilePermissions.fromString("rwx------");
+  private static final Set<PosixFilePermission> OWNER_AND_GROUP_READ =
+      PosixFilePermissions.fromString("r--r-----");
+  private static final int ROOT_USER_ID = 0;
 
   private KeyFiles() {}
 
@@ -82,14 +85,20 @@ public final class KeyFiles {
     throw createFormatException(file);
   }
 
-  /** Reads the start of a file that only its owner may access. */
+  /**
+   * Reads the start of a file that only its owner may access, or of a read-only file that root has
+   * shared with one group, as a container's mounted secret is.
+   */
   public static String readSecret(Path file) throws IOException {
     Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
-    if (!OWNER_ALL.containsAll(permissions)) {
+    boolean isSharedByRoot =
+        OWNER_AND_GROUP_READ.containsAll(permissions)
+            && Files.getAttribute(file, "unix:uid").equals(ROOT_USER_ID);
+    if (!OWNER_ALL.containsAll(permissions) && !isSharedByRoot) {
       throw new AccessDeniedException(
           file.toString(),
           null,
-          "file permissions=%s, expected access by the owner only; run chmod 600 %s"
+          "file permissions=%s, expected access by the owner only; run chmod 600 %s, or mount it with mode 0440"
               .formatted(PosixFilePermissions.toString(permissions), file));
     }
     try (InputStream input = Files.newInputStream(file)) {

@@ -46,6 +46,19 @@ class KeyFilesTest {
   }
 
   @Test
+  void acceptsGroupReadOnlyIfRootOwnsTheFile() throws IOException {
+    Path file = directory.resolve("identity.key");
+    KeyFiles.writePrivateKey(file, KEY);
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r-----"));
+    if (Files.getAttribute(file, "unix:uid").equals(0)) {
+      assertThat(KeyFiles.readPrivateKey(file)).isEqualTo(KEY);
+      Files.setAttribute(file, "unix:uid", 12345);
+    }
+
+    assertThatThrownBy(() -> KeyFiles.readPrivateKey(file)).hasMessageContaining("chmod 600");
+  }
+
+  @Test
   void readsKeyThatTheJdkGenerated() throws IOException, GeneralSecurityException {
     var keyPair = KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
     Path file = writeFile(formatPem(keyPair.getPrivate().getEncoded()));
