@@ -9,6 +9,7 @@ import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.genesis.OperatorSet;
 import io.kestrel.protocol.genesis.Rules;
+import io.kestrel.protocol.genesis.Topology;
 import java.util.List;
 
 /**
@@ -91,5 +92,9 @@ public final class LedgerSnapshot implements Encodable {
     writer.writeByte(formatVersion).writeLong(size);
     governance.encode(writer, formatVersion);
     registry.encode(writer, formatVersion);
+  }
+
+  public Topology getTopology() {
+    return governance.getNetworkEpochs().getLast().topology();
   }
 }

@@ -3,20 +3,24 @@ package io.kestrel.ledger;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.genesis.ClusterSet;
 import io.kestrel.protocol.genesis.Topology;
 
 /**
- * A topology and where it began.
+ * A topology and where it began. {@link Governance} encodes the roles, since only some rules have
+ * them.
  *
  * @param startPosition its topology entry; {@link Entry#NO_POSITION} for the genesis
  */
 public record NetworkEpoch(Topology topology, long startPosition) implements Encodable {
   static NetworkEpoch decode(ByteReader reader) {
-    return new NetworkEpoch(Topology.decode(reader), reader.readLong());
+    ClusterSet clusters = ClusterSet.decode(reader);
+    return new NetworkEpoch(
+        new Topology(clusters.networkEpoch(), clusters.clusterIds()), reader.readLong());
   }
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.write(topology).writeLong(startPosition);
+    writer.write(ClusterSet.fromTopology(topology)).writeLong(startPosition);
   }
 }

@@ -6,6 +6,7 @@ import io.kestrel.protocol.crypto.SignatureScheme;
 import io.kestrel.protocol.entry.EntryOrigin;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TopologyEntry;
+import io.kestrel.protocol.genesis.ClusterSet;
 import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
 import java.util.ArrayList;
@@ -53,7 +54,7 @@ final class RegionRules {
     }
     Topology topology = new Topology(previous.networkEpoch() + 1, clusterIds);
     draft.addNetworkEpoch(new NetworkEpoch(topology, position));
-    return new TopologyEntry(origin, topology, additions, retirements);
+    return new TopologyEntry(origin, ClusterSet.fromTopology(topology), additions, retirements);
   }
 
   private static void addRegion(

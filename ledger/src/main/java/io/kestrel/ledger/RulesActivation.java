@@ -4,11 +4,12 @@ import io.kestrel.protocol.command.ActivateRules;
 import io.kestrel.protocol.command.RulesReport;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
 import java.util.List;
 
 /**
- * Changes the rules version. A majority of the clusters must have reports, each from a quorum of
+ * Changes the rules version. A majority of the acceptors must have reports, each from a quorum of
  * its voters, so ordering continues without the replicas that stop. Whether the other clusters are
  * down is not ledger state; the voters check that before they order the command.
  */
@@ -27,13 +28,13 @@ final class RulesActivation {
     for (int clusterId : clusterIds) {
       requireQuorum(signing, draft.requireCluster(clusterId), activation);
     }
-    int clusterCount = draft.getNetworkEpochs().getLast().topology().clusterIds().size();
-    if (2 * clusterIds.size() <= clusterCount) {
+    Topology topology = draft.getNetworkEpochs().getLast().topology();
+    if (!topology.hasMajority(clusterIds::contains)) {
       throw new CommandRejection(
           ResultCode.TOO_FEW_REPORTS,
-          "reports are from clusterIds=%s, expected a majority of clusterCount=%d",
+          "reports are from clusterIds=%s, expected a majority of acceptorIds=%s",
           clusterIds,
-          clusterCount);
+          topology.acceptorIds());
     }
     draft.setRulesVersion(activation.rulesVersion());
   }

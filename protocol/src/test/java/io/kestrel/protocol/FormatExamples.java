@@ -62,13 +62,13 @@ import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.entry.TransferLinks;
 import io.kestrel.protocol.evidence.Phase;
 import io.kestrel.protocol.evidence.SignedVote;
+import io.kestrel.protocol.genesis.ClusterSet;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisCluster;
 import io.kestrel.protocol.genesis.GenesisVoter;
 import io.kestrel.protocol.genesis.OperatorSet;
 import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.genesis.SnapshotInterval;
-import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.membership.SignatureSet;
@@ -259,7 +259,7 @@ final class FormatExamples {
         "topology_entry",
         new TopologyEntry(
             ORIGIN,
-            new Topology(1, List.of(0, 2)),
+            new ClusterSet(1, List.of(0, 2)),
             List.of(new TopologyEntry.Addition("lagos", firstConfiguration)),
             List.of(new TopologyEntry.Retirement(1, 0))));
     entries.forEach((name, entry) -> addExample(name, entry, Entry::decode));

@@ -8,7 +8,6 @@ import io.kestrel.command.GenesisOption;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.ProgressBar;
 import io.kestrel.core.execution.snapshot.Snapshot;
-import io.kestrel.core.stage.DayHistory;
 import io.kestrel.core.stage.ExecutionPoint;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.crypto.Hash;
@@ -196,12 +195,16 @@ public final class BackupCommand {
       return snapshot.timestampMillis();
     }
     long majorityMillis =
-        DayHistory.selectMajorityTime(
-            headers.stream().mapToLong(BatchHeader::timestampMillis).toArray());
+        snapshot.ledgerState().getTopology().findMajorityValue(id -> findTimeMillis(headers, id));
+    return Math.max(majorityMillis, findTimeMillis(headers, clusterId));
+  }
+
+  private static long findTimeMillis(List<BatchHeader> headers, int clusterId) {
     return headers.stream()
         .filter(header -> header.clusterId() == clusterId)
         .mapToLong(BatchHeader::timestampMillis)
-        .reduce(majorityMillis, Math::max);
+        .findAny()
+        .orElse(0);
   }
 
   @Command(

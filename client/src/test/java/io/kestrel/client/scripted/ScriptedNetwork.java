@@ -17,6 +17,7 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.entry.EntryOrigin;
 import io.kestrel.protocol.entry.TopologyEntry;
+import io.kestrel.protocol.genesis.ClusterSet;
 import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisCluster;
 import io.kestrel.protocol.genesis.GenesisVoter;
@@ -25,7 +26,6 @@ import io.kestrel.protocol.genesis.Recovery;
 import io.kestrel.protocol.genesis.RecoverySignatures;
 import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.genesis.SnapshotInterval;
-import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Voter;
 import io.kestrel.protocol.merkle.MerkleProof;
 import io.kestrel.protocol.merkle.TreeHead;
@@ -194,7 +194,7 @@ public final class ScriptedNetwork implements FrameTransport {
 
   private void appendTopologyEntry(
       List<TopologyEntry.Addition> additions, List<TopologyEntry.Retirement> retirements) {
-    Topology topology = new Topology(ledger.getTopologyPositions().size() + 1, List.of());
+    ClusterSet topology = new ClusterSet(ledger.getTopologyPositions().size() + 1, List.of());
     ledger.append(new TopologyEntry(new EntryOrigin(0, 0, 0), topology, additions, retirements));
   }
 

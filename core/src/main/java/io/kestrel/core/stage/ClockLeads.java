@@ -1,12 +1,17 @@
 package io.kestrel.core.stage;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.genesis.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A batch far ahead of the network time follows either a step of its region's clocks or an
  * outage of ordering. Only a later batch of other regions tells which. So one header of each chain
- * is a probe: once a majority of the chains has imported it, the network time is not older than the
- * probe, and their difference is a lead of the clocks.
+ * is a probe: once a majority of the acceptors has imported it, the network time is not older than
+ * the probe, and their difference is a lead of the clocks.
  */
 public record ClockLeads(List<Lead> leads) implements Encodable {
   public static final ClockLeads EMPTY = new ClockLeads(List.of());
@@ -47,11 +52,14 @@ public record ClockLeads(List<Lead> leads) implements Encodable {
   }
 
   /** Returns the leads at a cut, given the newest header that it covers of each chain. */
-  public ClockLeads applyCut(List<BatchHeader> coveredHeaders, long networkTimeMillis) {
+  public ClockLeads applyCut(
+      Topology topology,
+      NavigableMap<Integer, BatchHeader> coveredHeaders,
+      long networkTimeMillis) {
     List<Lead> nextLeads = new ArrayList<>(coveredHeaders.size());
-    for (BatchHeader header : coveredHeaders) {
+    for (BatchHeader header : coveredHeaders.values()) {
       Lead lead = findLead(header.clusterId());
-      if (lead == null || isImportedByMajority(lead, coveredHeaders)) {
+      if (lead == null || isImportedByMajority(lead, topology, coveredHeaders)) {
         long leadMillis =
             lead == null ? 0 : Math.max(0, lead.probeTimeMillis() - networkTimeMillis);
         lead = new Lead(header.clusterId(), leadMillis, header.height(), header.timestampMillis());
@@ -80,14 +88,12 @@ public record ClockLeads(List<Lead> leads) implements Encodable {
     return null;
   }
 
-  private static boolean isImportedByMajority(Lead lead, List<BatchHeader> headers) {
-    int importCount = 0;
-    for (BatchHeader header : headers) {
-      if (header.getCoveredHeight(lead.clusterId()) >= lead.probeHeight()) {
-        importCount++;
-      }
-    }
-    return importCount > headers.size() / 2;
+  private static boolean isImportedByMajority(
+      Lead lead, Topology topology, Map<Integer, BatchHeader> headers) {
+    return topology.hasMajority(
+        clusterId ->
+            requireNonNull(headers.get(clusterId)).getCoveredHeight(lead.clusterId())
+                >= lead.probeHeight());
   }
 
   @Override

@@ -4,7 +4,6 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.entry.Entry;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -13,8 +12,8 @@ import java.util.stream.Stream;
 
 /**
  * The position at which each day (UTC) began, oldest first. A cut belongs to the latest day that a
- * majority of the executed chains has reached, so a minority of wrong clocks moves no boundary. A
- * day without a cut is not listed, and has no entries.
+ * majority of the acceptors' executed chains has reached, so a minority of wrong clocks moves no
+ * boundary. A day without a cut is not listed, and has no entries.
  */
 public record DayHistory(List<DayStart> starts) implements Encodable {
   public static final DayHistory EMPTY = new DayHistory(List.of());
@@ -46,10 +45,10 @@ public record DayHistory(List<DayStart> starts) implements Encodable {
    * Returns the history after a cut.
    *
    * @param firstPosition the ledger size before the cut
-   * @param chainTimesMillis the timestamp of each chain's last executed batch, after the cut
+   * @param majorityTimeMillis the time that a majority of the acceptors' chains has reached with it
    */
-  public DayHistory appendCut(long firstPosition, long... chainTimesMillis) {
-    long epochDay = TimeUnit.MILLISECONDS.toDays(selectMajorityTime(chainTimesMillis));
+  public DayHistory appendCut(long firstPosition, long majorityTimeMillis) {
+    long epochDay = TimeUnit.MILLISECONDS.toDays(majorityTimeMillis);
     if (starts.isEmpty()) {
       return new DayHistory(List.of(new DayStart(epochDay, firstPosition)));
     }
@@ -84,12 +83,5 @@ public record DayHistory(List<DayStart> starts) implements Encodable {
   @Override
   public void encode(ByteWriter writer) {
     writer.writeList(starts);
-  }
-
-  /** Returns the latest time that a majority of the chains has reached. */
-  public static long selectMajorityTime(long... chainTimesMillis) {
-    long[] sortedMillis = chainTimesMillis.clone();
-    Arrays.sort(sortedMillis);
-    return sortedMillis[(sortedMillis.length - 1) / 2];
   }
 }

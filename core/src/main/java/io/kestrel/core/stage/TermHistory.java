@@ -5,6 +5,8 @@ import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.genesis.Rules;
+import io.kestrel.protocol.genesis.Topology;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -59,20 +61,31 @@ public record TermHistory(List<Term> terms) implements Encodable {
   }
 
   /**
-   * Returns the history after the term of {@code lastCut}, whose chains end with {@code headers}.
+   * Returns the history after the term of {@code lastCut}, whose chains end with {@code headers}
+   * and have {@code topology} after it.
    */
-  public TermHistory appendTerm(CutId lastCut, List<BatchHeader> headers) {
-    long acceptanceCount =
+  public TermHistory appendTerm(
+      CutId lastCut, List<BatchHeader> headers, Topology topology, Rules rules) {
+    List<Integer> acceptingIds =
         headers.stream()
             .filter(BatchHeader::countsAsAcceptance)
             .filter(header -> header.merge().acceptedCut().hasSameTerm(lastCut))
-            .count();
+            .map(BatchHeader::clusterId)
+            .toList();
+    boolean coversAcceptances =
+        topology.hasMajority(acceptingIds::contains)
+            && (lastCut.networkEpoch() == topology.networkEpoch() || !rules.hasAcceptors());
+    // A non-acceptor's accepted cut stands still. A demoted one may yet need the earlier terms.
     CutId oldestAcceptedCut =
         headers.stream()
+            .filter(
+                header ->
+                    topology.isAcceptor(header.clusterId())
+                        || header.merge().networkEpoch() < topology.networkEpoch())
             .map(header -> header.merge().acceptedCut())
             .min(Comparator.naturalOrder())
             .orElseThrow();
-    return appendTerm(new Term(lastCut, acceptanceCount > headers.size() / 2), oldestAcceptedCut);
+    return appendTerm(new Term(lastCut, coversAcceptances), oldestAcceptedCut);
   }
 
   /**

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.entry.Entry;
+import io.kestrel.protocol.genesis.Topology;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -55,7 +57,9 @@ class DayHistoryTest {
   }
 
   private static DayHistory appendCut(DayHistory history, long firstPosition, long... chainDays) {
+    Topology topology = new Topology(0, IntStream.range(0, chainDays.length).boxed().toList());
     return history.appendCut(
-        firstPosition, LongStream.of(chainDays).map(TimeUnit.DAYS::toMillis).toArray());
+        firstPosition,
+        topology.findMajorityValue(clusterId -> TimeUnit.DAYS.toMillis(chainDays[clusterId])));
   }
 }

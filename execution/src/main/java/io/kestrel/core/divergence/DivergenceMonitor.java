@@ -189,7 +189,8 @@ public final class DivergenceMonitor {
   }
 
   private boolean isConclusive(StateDigest digest, Configuration own) {
-    return tally.isConclusive(digest, own, listConfigurations());
+    return tally.isConclusive(
+        digest, own, listConfigurations(), executor.getLedger().getTopology());
   }
 
   private List<PublicKey> listAllSigners(StateDigest digest) {

@@ -3,6 +3,7 @@ package io.kestrel.core.divergence;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.VoterSignature;
 import java.util.ArrayList;
@@ -73,13 +74,18 @@ final class ReportTally {
 
   /**
    * Returns whether n - f voters of {@code own} signed {@code digest}, or f + 1 in each of a
-   * majority of {@code all}. One region is never such a majority: a diverged voter and f liars
-   * would be one.
+   * majority of the acceptors, and in two of {@code all}. One region is never enough: a diverged
+   * voter and f liars would be one.
    */
-  boolean isConclusive(StateDigest digest, Configuration own, List<Configuration> all) {
-    long regionCount = all.stream().filter(cluster -> hasWeakQuorum(cluster, digest)).count();
+  boolean isConclusive(
+      StateDigest digest, Configuration own, List<Configuration> all, Topology topology) {
+    List<Integer> signingIds =
+        all.stream()
+            .filter(cluster -> hasWeakQuorum(cluster, digest))
+            .map(Configuration::clusterId)
+            .toList();
     return listSigners(own, digest).size() >= own.getQuorumSize()
-        || regionCount > Math.max(1, all.size() / 2);
+        || (signingIds.size() > 1 && topology.hasMajority(signingIds::contains));
   }
 
   private boolean verifyReport(

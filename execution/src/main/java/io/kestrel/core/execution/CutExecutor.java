@@ -169,17 +169,18 @@ public final class CutExecutor {
     if (!cut.id().hasSameTerm(point.cut()) && hasTermHistory()) {
       recordTermEnd();
     }
-    List<BatchHeader> coveredHeaders = listCoveredHeaders(cut);
-    long[] coveredTimesMillis =
-        coveredHeaders.stream().mapToLong(BatchHeader::timestampMillis).toArray();
+    Topology topology = ledger.getTopology();
+    NavigableMap<Integer, BatchHeader> coveredHeaders = collectCoveredHeaders(cut);
+    long majorityTimeMillis =
+        topology.findMajorityValue(
+            clusterId -> Objects.requireNonNull(coveredHeaders.get(clusterId)).timestampMillis());
     long networkTimeMillis = point.networkTimeMillis();
     ClockLeads clockLeads = point.clockLeads();
     if (ledger.getRules().hasNetworkTime()) {
       // A change of the topology can lower the majority's time, which must not revive a command.
-      networkTimeMillis =
-          Math.max(networkTimeMillis, DayHistory.selectMajorityTime(coveredTimesMillis));
+      networkTimeMillis = Math.max(networkTimeMillis, majorityTimeMillis);
       if (ledger.getRules().hasChainTimeLeads()) {
-        clockLeads = clockLeads.applyCut(coveredHeaders, networkTimeMillis);
+        clockLeads = clockLeads.applyCut(topology, coveredHeaders, networkTimeMillis);
       }
     }
     long firstPosition = ledger.getSize();
@@ -188,7 +189,7 @@ public final class CutExecutor {
     }
     DayHistory dayHistory =
         ledger.getRules().closesDays()
-            ? point.dayHistory().appendCut(firstPosition, coveredTimesMillis)
+            ? point.dayHistory().appendCut(firstPosition, majorityTimeMillis)
             : point.dayHistory();
     boolean endsNetworkEpoch = ledger.finishCut();
     if (endsNetworkEpoch) {
@@ -211,17 +212,20 @@ public final class CutExecutor {
   }
 
   /** Returns the newest header of each chain that {@code cut} or an earlier one covers. */
-  private List<BatchHeader> listCoveredHeaders(CommittedCut cut) {
+  private NavigableMap<Integer, BatchHeader> collectCoveredHeaders(CommittedCut cut) {
     NavigableMap<Integer, BatchHeader> headers = new TreeMap<>();
     chains.forEach((clusterId, chain) -> headers.put(clusterId, chain.header()));
     cut.batches().forEach(batch -> headers.put(batch.header().clusterId(), batch.header()));
-    return List.copyOf(headers.values());
+    return headers;
   }
 
   private void recordTermEnd() {
     termHistory =
         termHistory.appendTerm(
-            point.cut(), point.chains().stream().map(ExecutionPoint.ChainPoint::header).toList());
+            point.cut(),
+            point.chains().stream().map(ExecutionPoint.ChainPoint::header).toList(),
+            ledger.getTopology(),
+            ledger.getRules());
   }
 
   private void executeBatch(

@@ -5,16 +5,15 @@ import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.merge.CutDispatcher;
-import io.kestrel.core.merge.MergeRules;
 import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.stage.Refusal;
 import io.kestrel.core.stage.RefusalCode;
 import io.kestrel.core.verification.ClusterCoverage;
 import io.kestrel.ledger.Bank;
 import io.kestrel.protocol.entry.Entry;
-import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -141,20 +140,18 @@ public final class WriteAvailability {
    * extra delay explains imports that are late, but not imports that have stopped.
    */
   private boolean isCutOff(Chain own, boolean allowsLateImports) {
-    Topology topology = views.getLedger().getTopology();
-    int importerCount = 1;
-    for (int clusterId : topology.clusterIds()) {
-      Chain other = chains.findChain(clusterId);
-      if (other != null && clusterId != own.getClusterId()) {
-        long nextHeight = other.getTip().header().imports().getHeight(own.getClusterId()) + 1;
-        if (nextHeight > own.getBaseHeight()
-            && (getAgeNanos(own, nextHeight) <= quorumTimeoutNanos
-                || (allowsLateImports && isImporting(other, own.getClusterId())))) {
-          importerCount++;
-        }
-      }
-    }
-    return importerCount < MergeRules.getMajoritySize(topology);
+    IntPredicate importsInTime =
+        clusterId -> {
+          Chain other = chains.getChain(clusterId);
+          long nextHeight = other.getTip().header().imports().getHeight(own.getClusterId()) + 1;
+          return nextHeight > own.getBaseHeight()
+              && (getAgeNanos(own, nextHeight) <= quorumTimeoutNanos
+                  || (allowsLateImports && isImporting(other, own.getClusterId())));
+        };
+    return !views
+        .getLedger()
+        .getTopology()
+        .hasMajority(clusterId -> clusterId == own.getClusterId() || importsInTime.test(clusterId));
   }
 
   /** Returns whether a recent batch of {@code other} has imported more of {@code clusterId}. */

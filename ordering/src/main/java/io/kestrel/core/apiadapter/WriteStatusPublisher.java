@@ -6,7 +6,6 @@ import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.ViewHolder;
-import io.kestrel.core.merge.MergeRules;
 import io.kestrel.core.proposal.BatchPacer;
 import io.kestrel.core.stage.OrderingToApi;
 import io.kestrel.core.stage.StagePort;
@@ -115,7 +114,7 @@ public final class WriteStatusPublisher implements ChainListener {
     Topology topology = executed.getLedger().getTopology();
     boolean coordinatesOthers =
         topology.clusterIds().size() > 1
-            && MergeRules.getCoordinatorId(topology, executed.getExecutedCut().term())
+            && topology.getCoordinatorId(executed.getExecutedCut().term())
                 == chains.getOwnClusterId();
     long stretchNanos = pacer.getIntervalNanos() - pacer.getBaseIntervalNanos();
     return pacer.getRequestIntervalNanos() / 2 + (coordinatesOthers ? stretchNanos : 0);

@@ -46,6 +46,7 @@ public final class PeerDirectory implements ChainListener {
   private final PublicKey identityKey;
   private final ChainStore chains;
   private final ViewHolder views;
+  private final AcceptorChains acceptors;
   private final Scheduler scheduler;
   private final NavigableMap<Integer, Configuration> discovered = new TreeMap<>();
   private final Map<PublicKey, Contact> contacts = new LinkedHashMap<>();
@@ -80,7 +81,12 @@ public final class PeerDirectory implements ChainListener {
     this.identityKey = identityKey;
     this.chains = chains;
     this.views = views;
+    this.acceptors = new AcceptorChains(chains, views);
     this.scheduler = scheduler;
+  }
+
+  public AcceptorChains getAcceptors() {
+    return acceptors;
   }
 
   public PublicKey getIdentityKey() {
@@ -204,7 +210,7 @@ public final class PeerDirectory implements ChainListener {
 
   /** Returns whether this replica's cluster coordinates whenever it is healthy. */
   public boolean isPreferredCoordinator() {
-    return views.getLedger().getTopology().clusterIds().getFirst() == chains.getOwnClusterId();
+    return views.getLedger().getTopology().getCoordinatorId(0) == chains.getOwnClusterId();
   }
 
   /** Returns whether {@code replica} had just started, or lagged behind, at the last status. */

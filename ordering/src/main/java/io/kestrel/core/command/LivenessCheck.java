@@ -4,7 +4,6 @@ import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.ViewHolder;
-import io.kestrel.core.merge.MergeRules;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.ClusterStatus;
 import io.kestrel.ledger.MemberState;
@@ -205,8 +204,8 @@ public final class LivenessCheck {
     remaining.removeAll(retiredIds);
     long liveCount = remaining.stream().filter(isLive).count();
     int majority =
-        MergeRules.getMajoritySize(
-            new Topology(views.getLedger().getTopology().networkEpoch() + 1, remaining));
+        new Topology(views.getLedger().getTopology().networkEpoch() + 1, remaining)
+            .getMajoritySize();
     return liveCount >= majority
         ? null
         : "retiring clusterIds=%s would leave liveClusterCount=%d, expected at least majority=%d; restore the other regions first"

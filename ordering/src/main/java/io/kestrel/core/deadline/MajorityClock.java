@@ -4,22 +4,20 @@ import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainLink;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.ClusterClock;
-import io.kestrel.core.merge.MergeRules;
-import io.kestrel.core.stage.DayHistory;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
 
 /**
- * This replica's upper bound on the time that a majority of the regions' clocks shows. Unlike the
+ * This replica's upper bound on the time that a majority of the acceptors' clocks shows. Unlike the
  * network time, it advances during an outage, and it does not need correct clocks in this region.
  *
  * <p>A foreign header that imports an own batch was built after that batch. So that region's time
@@ -108,27 +106,25 @@ public final class MajorityClock {
       return UNBOUNDED;
     }
     long nowNanos = scheduler.getMonotonicNanos();
-    long[] timesMillis =
-        topology.clusterIds().stream()
-            .mapToLong(
-                clusterId ->
-                    clusterId == own.getClusterId()
-                        ? Math.max(
-                            extrapolateTime(own.getLastLink(), nowNanos),
-                            clusterClock.computeMedianMillis(own))
-                        : computeForeignTime(
-                            chains.getChain(clusterId), own, sampleCount, nowNanos))
-            .toArray();
-    long boundedCount = Arrays.stream(timesMillis).filter(millis -> millis != UNBOUNDED).count();
-    return boundedCount < MergeRules.getMajoritySize(topology)
-        ? UNBOUNDED
-        : DayHistory.selectMajorityTime(timesMillis);
+    Map<Integer, Long> timesMillis = new HashMap<>();
+    for (int clusterId : topology.acceptorIds()) {
+      timesMillis.put(
+          clusterId,
+          clusterId == own.getClusterId()
+              ? Math.max(
+                  extrapolateTime(own.getLastLink(), nowNanos),
+                  clusterClock.computeMedianMillis(own))
+              : computeForeignTime(chains.getChain(clusterId), own, sampleCount, nowNanos));
+    }
+    IntToLongFunction getTimeMillis = clusterId -> timesMillis.getOrDefault(clusterId, UNBOUNDED);
+    return topology.hasMajority(clusterId -> getTimeMillis.applyAsLong(clusterId) != UNBOUNDED)
+        ? topology.findMajorityValue(getTimeMillis)
+        : UNBOUNDED;
   }
 
   /** Returns the highest own batch that the tips of a majority of the chains cover. */
   public long findImportedHeight(Topology topology) {
-    return MergeRules.findMajorityValue(
-        topology,
+    return topology.findMajorityValue(
         clusterId ->
             chains
                 .getChain(clusterId)

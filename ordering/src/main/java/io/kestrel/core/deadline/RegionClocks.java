@@ -289,7 +289,7 @@ public final class RegionClocks {
   }
 
   private List<Chain> listForeignChains() {
-    return views.getLedger().getTopology().clusterIds().stream()
+    return views.getLedger().getTopology().acceptorIds().stream()
         .filter(clusterId -> clusterId != chains.getOwnClusterId())
         .map(chains::findChain)
         .filter(Objects::nonNull)

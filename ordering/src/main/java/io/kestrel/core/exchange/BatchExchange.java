@@ -84,7 +84,8 @@ public final class BatchExchange implements BatchFetcher, ChainListener {
     this.timing = new ExchangeTiming(chains, lag, directory, environment.scheduler());
     this.publisher = new BatchPublisher(chains, log, directory, warmUp, timing, environment);
     this.forwarder = new StalledChainForwarder(chains, directory, publisher);
-    this.urgency = new BatchUrgency(chains, timing, publisher::hasSubscribers);
+    this.urgency =
+        new BatchUrgency(chains, directory.getAcceptors(), timing, publisher::hasSubscribers);
     this.spreader = new LocalSpreader(chains, directory, lag, timing, urgency, environment);
     this.context =
         new ExchangeContext(

@@ -1,5 +1,7 @@
 package io.kestrel.core.exchange;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainListener;
 import io.kestrel.core.chain.ChainStore;
@@ -273,7 +275,8 @@ final class BatchPublisher implements ChainListener {
    * number of other routes grows quadratically, and so does their interval.
    */
   private long getStandbyIntervalNanos(PublicKey subscriber, Chain ownChain) {
-    int coordinatorId = ownChain.getTip().header().merge().acceptedCut().clusterId();
+    int coordinatorId =
+        requireNonNull(directory.getAcceptors().findCurrentFields()).acceptedCut().clusterId();
     Peer peer = directory.findPeer(subscriber);
     return coordinatorId == ownChain.getClusterId()
             || (peer != null && peer.clusterId() == coordinatorId)

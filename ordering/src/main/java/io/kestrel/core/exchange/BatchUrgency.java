@@ -1,11 +1,13 @@
 package io.kestrel.core.exchange;
 
+import io.kestrel.core.chain.AcceptorChains;
 import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.batch.MergeFields;
+import io.kestrel.protocol.genesis.Topology;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -17,6 +19,7 @@ import java.util.function.IntPredicate;
  */
 final class BatchUrgency {
   private final ChainStore chains;
+  private final AcceptorChains acceptors;
   private final ExchangeTiming timing;
   private final IntPredicate hasSubscribers;
 
@@ -26,8 +29,13 @@ final class BatchUrgency {
   private ChainHeights proposedImports = ChainHeights.EMPTY;
 
   /** {@code hasSubscribers} tests whether a peer receives a cluster's chain from this replica. */
-  BatchUrgency(ChainStore chains, ExchangeTiming timing, IntPredicate hasSubscribers) {
+  BatchUrgency(
+      ChainStore chains,
+      AcceptorChains acceptors,
+      ExchangeTiming timing,
+      IntPredicate hasSubscribers) {
     this.chains = chains;
+    this.acceptors = acceptors;
     this.timing = timing;
     this.hasSubscribers = hasSubscribers;
   }
@@ -56,48 +64,56 @@ final class BatchUrgency {
    */
   boolean isVerificationDue(BatchHeader header, long ageNanos) {
     Chain chain = chains.getChain(header.clusterId());
-    CutId cut = header.merge().acceptedCut();
+
     return ageNanos >= timing.getProofTimeoutNanos(header)
         || !isInSteadyTerm(header, chain)
         || proposedImports.getHeight(header.clusterId()) > chain.getHeight()
         || hasSubscribers.test(header.clusterId())
-        || countMissingAcceptances(cut) > 0;
+        || countMissingAcceptances(header) > 0;
   }
 
   /**
-   * Returns whether {@code header} accepts a cut of the own chain's term, and requests no other
-   * term than the batches before it. A minority's request stands for many batches.
+   * Returns whether {@code header} accepts a cut of the current term, and requests no other term
+   * than the batches before it. A minority's request stands for many batches. A non-acceptor's
+   * header changes no term.
    */
   boolean isInSteadyTerm(BatchHeader header, Chain chain) {
-    Chain own = chains.findOwnChain();
+    if (acceptors.isFromNonAcceptor(header)) {
+      return true;
+    }
+    MergeFields current = acceptors.findCurrentFields();
     long previousHeight = Math.min(chain.getHeight(), header.height() - 1);
-    if (own == null || !chain.holdsHeight(previousHeight)) {
+    if (current == null || !chain.holdsHeight(previousHeight)) {
       return false;
     }
     MergeFields merge = header.merge();
     return isInTermOf(merge, merge.acceptedCut())
-        && isInTermOf(own.getTip().header().merge(), merge.acceptedCut())
+        && isInTermOf(current, merge.acceptedCut())
         && merge.requestedTerm() == chain.getHeader(previousHeight).merge().requestedTerm();
   }
 
   /**
-   * Returns how many clusters {@code cut} lacks for a majority; negative if more have accepted it.
+   * Returns how many acceptors the cut that {@code header} accepts lacks for a majority; negative
+   * if more have accepted it, or if the header accepts none.
    */
-  int countMissingAcceptances(CutId cut) {
-    BatchHeader own = chains.getChain(chains.getOwnClusterId()).getTip().header();
-    int missingCount = (own.imports().getCount() + 1) / 2 + 1;
-    for (Chain chain : chains.getChains()) {
-      BatchHeader newest =
-          verifyingByClusterId.getOrDefault(chain.getClusterId(), chain.getTip().header());
-      CutId accepted = newest.merge().acceptedCut();
-      // An acceptance can arrive before the cut, which is the coordinator's own acceptance.
-      if (chain.getClusterId() == cut.clusterId()
-          ? newest.nextConfigurationHash() == null
-          : accepted.height() >= cut.height() && accepted.hasSameTerm(cut)) {
-        missingCount--;
-      }
+  int countMissingAcceptances(BatchHeader header) {
+    if (acceptors.isFromNonAcceptor(header)) {
+      return -1;
     }
-    return missingCount;
+    Topology topology = acceptors.getTopology();
+    return topology.getMajoritySize()
+        - topology.countAcceptors(
+            clusterId -> hasAccepted(clusterId, header.merge().acceptedCut()));
+  }
+
+  private boolean hasAccepted(int clusterId, CutId cut) {
+    BatchHeader newest =
+        verifyingByClusterId.getOrDefault(clusterId, chains.getChain(clusterId).getTip().header());
+    CutId accepted = newest.merge().acceptedCut();
+    // An acceptance can arrive before the cut, which is the coordinator's own acceptance.
+    return clusterId == cut.clusterId()
+        ? newest.nextConfigurationHash() == null
+        : accepted.height() >= cut.height() && accepted.hasSameTerm(cut);
   }
 
   private static boolean isInTermOf(MergeFields merge, CutId cut) {

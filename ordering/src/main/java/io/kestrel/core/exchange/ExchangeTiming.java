@@ -5,6 +5,7 @@ import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.TimingPolicy;
 import io.kestrel.protocol.batch.BatchHeader;
+import io.kestrel.protocol.batch.MergeFields;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -104,11 +105,9 @@ final class ExchangeTiming {
 
   /** Returns the coordinator's chain if it is current, and is not {@code chain}. */
   @Nullable Chain findLiveCoordinator(Chain chain) {
-    Chain own = chains.findOwnChain();
+    MergeFields current = directory.getAcceptors().findCurrentFields();
     Chain coordinator =
-        own == null
-            ? null
-            : chains.findChain(own.getTip().header().merge().acceptedCut().clusterId());
+        current == null ? null : chains.findChain(current.acceptedCut().clusterId());
     return coordinator != null
             && !coordinator.equals(chain)
             && isRecent(coordinator.getTip().header())

@@ -80,7 +80,7 @@ final class LocalSpreader {
       flushQueue();
       return;
     }
-    int missingCount = urgency.countMissingAcceptances(header.merge().acceptedCut());
+    int missingCount = urgency.countMissingAcceptances(header);
     if (missingCount == 0) {
       flushQueue();
       return;
@@ -99,7 +99,7 @@ final class LocalSpreader {
     if (!queue.isEmpty()
         && (header.isCut()
             ? coversQueuedBatch(header)
-            : urgency.countMissingAcceptances(header.merge().acceptedCut()) == 0)) {
+            : urgency.countMissingAcceptances(header) == 0)) {
       flushQueue();
     }
   }

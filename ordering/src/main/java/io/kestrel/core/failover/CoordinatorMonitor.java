@@ -7,7 +7,6 @@ import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.command.ControlRecordPool;
 import io.kestrel.core.merge.CutDispatcher;
-import io.kestrel.core.merge.MergeRules;
 import io.kestrel.core.proposal.BatchPacer;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ReplicaSettings;
@@ -38,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Complains when this cluster's chain stays unordered, or when the coordinator is silent or often
  * late, naming the next term whose coordinator is healthy. It also asks for the preferred
- * coordinator's next term once that one has recovered.
+ * coordinator's next term once that one has recovered. Only an acceptor's voters complain.
  */
 public final class CoordinatorMonitor implements ChainListener {
   private static final long REPEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -183,7 +182,7 @@ public final class CoordinatorMonitor implements ChainListener {
       estimator.discardStallTime();
       long previousTerm = parent.merge().term();
       if (previousTerm > 0
-          && MergeRules.getCoordinatorId(views.getLedger().getTopology(), previousTerm)
+          && views.getLedger().getTopology().getCoordinatorId(previousTerm)
               == getPreferredId(views.getLedger().getTopology())) {
         boolean stable = nowNanos - termStartNanos > STABLE_TERM_NANOS;
         recoveryExponent = stable ? 0 : Math.min(recoveryExponent + 1, MAX_RECOVERY_EXPONENT);
@@ -211,11 +210,12 @@ public final class CoordinatorMonitor implements ChainListener {
       estimator.recordProgress(lastUnorderedNanos);
     }
     lastUnorderedNanos = dispatcher.getUncommittedNanos();
-    if (chain == null) {
+    if (chain == null
+        || (topology.hasNonAcceptors() && !topology.isAcceptor(chain.getClusterId()))) {
       return;
     }
     MergeFields merge = chain.getTip().header().merge();
-    if (!coversUnorderedBatch(MergeRules.getCoordinatorId(topology, merge.term()))) {
+    if (!coversUnorderedBatch(topology.getCoordinatorId(merge.term()))) {
       lastUncoveredNanos = nowNanos;
     }
     sampleClusters(chain, topology, nowNanos);
@@ -241,11 +241,11 @@ public final class CoordinatorMonitor implements ChainListener {
   }
 
   private void sampleClusters(Chain own, Topology topology, long nowNanos) {
-    for (int clusterId : topology.clusterIds()) {
+    for (int clusterId : topology.acceptorIds()) {
       lags.sampleCluster(clusterId, getToleranceNanos(), nowNanos);
     }
     boolean isCpuShort = pacer.getEventLoopLagNanos() > 0;
-    int coordinatorId = MergeRules.getCoordinatorId(topology, own.getTip().header().merge().term());
+    int coordinatorId = topology.getCoordinatorId(own.getTip().header().merge().term());
     if (isCpuShort
         || nowNanos - own.getLastLink().getArrivalNanos() > getMaxOwnGapNanos(coordinatorId)) {
       ownSlowNanos = nowNanos;
@@ -288,10 +288,9 @@ public final class CoordinatorMonitor implements ChainListener {
   }
 
   private int getPreferredId(Topology topology) {
-    return scheduler.getMonotonicNanos() < choiceExpiryNanos
-            && topology.clusterIds().contains(chosenClusterId)
+    return scheduler.getMonotonicNanos() < choiceExpiryNanos && topology.isAcceptor(chosenClusterId)
         ? chosenClusterId
-        : topology.clusterIds().getFirst();
+        : topology.acceptorIds().getFirst();
   }
 
   private long getToleranceNanos() {
@@ -300,7 +299,7 @@ public final class CoordinatorMonitor implements ChainListener {
 
   /** Returns the term that this replica wants, which is {@code currentTerm} while all is well. */
   private long selectTerm(Topology topology, long currentTerm, long nowNanos) {
-    int clusterCount = topology.clusterIds().size();
+    int acceptorCount = topology.acceptorIds().size();
     boolean termStarted = dispatcher.getCommittedCut().term() == currentTerm;
     long timeoutNanos = estimator.getTimeoutNanos();
     long ageNanos = dispatcher.getUncommittedNanos();
@@ -322,10 +321,9 @@ public final class CoordinatorMonitor implements ChainListener {
         lastUncoveredNanos < nowNanos && nowNanos - lastUncoveredNanos < timeoutNanos;
     if (unorderedNanos
             > (draining || awaitsAcceptances ? BACKLOG_TIMEOUT_COUNT * timeoutNanos : timeoutNanos)
-        || (termStarted
-            && isFailing(MergeRules.getCoordinatorId(topology, currentTerm), nowNanos))) {
-      for (long term = currentTerm + 1; term <= currentTerm + clusterCount; term++) {
-        if (findCurrentPeriod(MergeRules.getCoordinatorId(topology, term), nowNanos) != null) {
+        || (termStarted && isFailing(topology.getCoordinatorId(currentTerm), nowNanos))) {
+      for (long term = currentTerm + 1; term <= currentTerm + acceptorCount; term++) {
+        if (findCurrentPeriod(topology.getCoordinatorId(term), nowNanos) != null) {
           return term;
         }
       }
@@ -338,12 +336,12 @@ public final class CoordinatorMonitor implements ChainListener {
       return currentTerm;
     }
     HealthyPeriod preferred = findCurrentPeriod(getPreferredId(topology), nowNanos);
-    int preferredIndex = topology.clusterIds().indexOf(getPreferredId(topology));
+    int preferredIndex = topology.acceptorIds().indexOf(getPreferredId(topology));
     return preferred != null
             && nowNanos
                     - Math.max(preferred.startNanos(), Math.max(termStartNanos, preferredLateNanos))
                 > RECOVERY_NANOS << recoveryExponent
-        ? currentTerm + Math.floorMod(preferredIndex - currentTerm, clusterCount)
+        ? currentTerm + Math.floorMod(preferredIndex - currentTerm, acceptorCount)
         : currentTerm;
   }
 
@@ -354,11 +352,11 @@ public final class CoordinatorMonitor implements ChainListener {
 
   /** Returns whether this cluster and the others that meet {@code condition} are a majority. */
   private boolean hasMajority(IntPredicate condition) {
-    Topology topology = views.getLedger().getTopology();
-    return topology.clusterIds().stream()
-            .filter(clusterId -> clusterId == chains.getOwnClusterId() || condition.test(clusterId))
-            .count()
-        >= MergeRules.getMajoritySize(topology);
+    return views
+        .getLedger()
+        .getTopology()
+        .hasMajority(
+            clusterId -> clusterId == chains.getOwnClusterId() || condition.test(clusterId));
   }
 
   private boolean isHeard(int clusterId, long periodNanos) {

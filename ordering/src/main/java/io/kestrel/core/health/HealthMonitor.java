@@ -231,16 +231,21 @@ public final class HealthMonitor {
     Topology topology = views.getLedger().getTopology();
     List<Chain> newestFirst = new ArrayList<>(chains.getChains());
     newestFirst.removeIf(chain -> !topology.clusterIds().contains(chain.getClusterId()));
+    newestFirst.removeIf(
+        chain ->
+            !topology.isAcceptor(chain.getClusterId())
+                && chain.getClusterId() != chains.getOwnClusterId());
     newestFirst.sort(
         (first, second) ->
             Long.compare(
                 second.getLastLink().getArrivalNanos(), first.getLastLink().getArrivalNanos()));
-    for (int index = 0; index < newestFirst.size(); index++) {
-      Chain chain = newestFirst.get(index);
+    int acceptorCount = 0;
+    for (Chain chain : newestFirst) {
+      acceptorCount += topology.isAcceptor(chain.getClusterId()) ? 1 : 0;
       boolean isNeeded =
-          index < MergeRules.getMajoritySize(topology)
+          acceptorCount <= topology.getMajoritySize()
               || chain.getClusterId() == chains.getOwnClusterId()
-              || chain.getClusterId() == MergeRules.getCoordinatorId(topology, ordering.term());
+              || chain.getClusterId() == topology.getCoordinatorId(ordering.term());
       long stallNanos = getNowNanos() - Math.max(startNanos, chain.getLastLink().getArrivalNanos());
       if (isNeeded && stallNanos > sample.chainStallNanos) {
         sample.chainStallNanos = stallNanos;

@@ -58,7 +58,7 @@ final class CommitTracker {
 
   /** Returns the highest cut of the term of {@code term} in a majority's headers, or 0. */
   long findMajorityHeight(Topology topology, CutId term) {
-    return MergeRules.findMajorityValue(topology, clusterId -> getAcceptedHeight(clusterId, term));
+    return topology.findMajorityValue(clusterId -> getAcceptedHeight(clusterId, term));
   }
 
   void recordCommitted(CutId cut) {

@@ -60,7 +60,7 @@ final class MergePlanner {
     }
     MergePlan full = createPlan(parent, topology, complainedTerm, _ -> true);
     MergeFields merge = full.merge();
-    int coordinatorId = MergeRules.getCoordinatorId(topology, merge.term());
+    int coordinatorId = topology.getCoordinatorId(merge.term());
     if (coordinatorId == parent.clusterId()
         || changesTerm(parent.merge(), merge)
         || (importAll && chains.getChains().stream().noneMatch(dispatcher::isReturning))) {

@@ -6,11 +6,13 @@ import io.kestrel.protocol.batch.MergeFields;
 import io.kestrel.protocol.genesis.Topology;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.IntToLongFunction;
+import java.util.Map;
 
 /**
- * Multi-Paxos (Lamport, "Paxos Made Simple") with clusters as acceptors and headers as messages.
+ * Multi-Paxos (Lamport, "Paxos Made Simple") among the acceptors, with headers as messages. Any
+ * other cluster keeps the fields with which it enters the network epoch, and nobody reads them.
  *
  * <ol>
  *   <li>A cluster joins a term once a majority has requested it, or once it imports a header in it.
@@ -46,16 +48,23 @@ public final class MergeRules {
         parent.merge().networkEpoch() == networkEpoch
             ? parent.merge()
             : new MergeFields(networkEpoch, 0, 0, networkEpochStart, CutId.GENESIS);
+    if (!topology.isAcceptor(parent.clusterId())) {
+      return previous;
+    }
     List<BatchHeader> peers = new ArrayList<>(importedHeaders);
     peers.removeIf(header -> header.merge().networkEpoch() != networkEpoch);
+    peers.removeIf(header -> !topology.isAcceptor(header.clusterId()));
 
     long requestedTerm = Math.max(isRequestExpired ? 0 : previous.requestedTerm(), complainedTerm);
-    long term = Math.max(previous.term(), findMajorityRequest(topology, requestedTerm, peers));
+    long term =
+        Math.max(
+            previous.term(),
+            findMajorityRequest(topology, parent.clusterId(), requestedTerm, peers));
     for (BatchHeader peer : peers) {
       term = Math.max(term, peer.merge().term());
     }
 
-    int coordinatorId = getCoordinatorId(topology, term);
+    int coordinatorId = topology.getCoordinatorId(term);
     if (coordinatorId == parent.clusterId() && isJoinedByMajority(topology, term, peers)) {
       CutId parentCut = previous.acceptedCut();
       for (BatchHeader peer : peers) {
@@ -73,37 +82,17 @@ public final class MergeRules {
     return new MergeFields(networkEpoch, term, requestedTerm, acceptedCut, CutId.GENESIS);
   }
 
-  public static int getCoordinatorId(Topology topology, long term) {
-    return topology.clusterIds().get((int) (term % topology.clusterIds().size()));
-  }
-
-  public static int getMajoritySize(Topology topology) {
-    return topology.clusterIds().size() / 2 + 1;
-  }
-
   /** Returns the highest value that {@code count} of {@code values} reach, or 0. Sorts them. */
   public static long findHighestReachedBy(int count, long[] values) {
     Arrays.sort(values);
     return values.length < count ? 0 : values[values.length - count];
   }
 
-  /** Returns the highest value that a majority of the clusters of {@code topology} reach. */
-  public static long findMajorityValue(Topology topology, IntToLongFunction valueByClusterId) {
-    long[] values = new long[topology.clusterIds().size()];
-    for (int index = 0; index < values.length; index++) {
-      values[index] = valueByClusterId.applyAsLong(topology.clusterIds().get(index));
-    }
-    return findHighestReachedBy(getMajoritySize(topology), values);
-  }
-
   private static long findMajorityRequest(
-      Topology topology, long ownRequestedTerm, List<BatchHeader> peers) {
-    long[] requestedTerms = new long[peers.size() + 1];
-    for (int index = 0; index < peers.size(); index++) {
-      requestedTerms[index] = peers.get(index).merge().requestedTerm();
-    }
-    requestedTerms[peers.size()] = ownRequestedTerm;
-    return findHighestReachedBy(getMajoritySize(topology), requestedTerms);
+      Topology topology, int ownId, long ownRequestedTerm, List<BatchHeader> peers) {
+    Map<Integer, Long> termsByClusterId = new HashMap<>(Map.of(ownId, ownRequestedTerm));
+    peers.forEach(peer -> termsByClusterId.put(peer.clusterId(), peer.merge().requestedTerm()));
+    return topology.findMajorityValue(clusterId -> termsByClusterId.getOrDefault(clusterId, 0L));
   }
 
   private static boolean isJoinedByMajority(Topology topology, long term, List<BatchHeader> peers) {
@@ -113,6 +102,6 @@ public final class MergeRules {
         joinedCount++;
       }
     }
-    return joinedCount >= getMajoritySize(topology);
+    return joinedCount >= topology.getMajoritySize();
   }
 }

@@ -12,7 +12,6 @@ import io.kestrel.core.merge.CutDispatcher;
 import io.kestrel.core.merge.ImportRules;
 import io.kestrel.core.merge.MergePlan;
 import io.kestrel.core.merge.MergeProtocol;
-import io.kestrel.core.merge.MergeRules;
 import io.kestrel.core.pool.RequestPool;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ReplicaSettings;
@@ -332,15 +331,15 @@ public final class BatchBuilder {
         < MAX_UNORDERED_HEARTBEAT_COUNT) {
       return false;
     }
-    int advancingCount = 1;
-    for (Chain chain : chains.getChains()) {
-      long silenceNanos = scheduler.getMonotonicNanos() - chain.getLastLink().getArrivalNanos();
-      if (chain.getClusterId() != own.getClusterId()
-          && silenceNanos < 2 * ISOLATED_HEARTBEAT_NANOS) {
-        advancingCount++;
-      }
-    }
-    return advancingCount < MergeRules.getMajoritySize(views.getLedger().getTopology());
+    long minArrivalNanos = scheduler.getMonotonicNanos() - 2 * ISOLATED_HEARTBEAT_NANOS;
+    return !views
+        .getLedger()
+        .getTopology()
+        .hasMajority(
+            clusterId ->
+                clusterId == own.getClusterId()
+                    || chains.getChain(clusterId).getLastLink().getArrivalNanos()
+                        > minArrivalNanos);
   }
 
   /** Returns the imports that a leader with this replica's chains would choose, or null. */
@@ -350,7 +349,7 @@ public final class BatchBuilder {
 
   private boolean isAcceptingCuts(Chain chain, MergePlan plan) {
     return protocol.hasCoordinator()
-        && MergeRules.getCoordinatorId(views.getLedger().getTopology(), plan.merge().term())
+        && views.getLedger().getTopology().getCoordinatorId(plan.merge().term())
             != chain.getClusterId();
   }
 

@@ -1,5 +1,7 @@
 package io.kestrel.core.proposal;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.consensus.AgreementEngine;
 import io.kestrel.consensus.AgreementHost;
 import io.kestrel.consensus.AgreementStatus;
@@ -233,7 +235,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
         directory.countResponsiveVoters(configuration),
         header.height(),
         header.timestampMillis(),
-        header.merge().term());
+        requireNonNull(directory.getAcceptors().findCurrentFields()).term());
   }
 
   @Override

@@ -4,19 +4,20 @@ import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.genesis.ClusterSet;
 import io.kestrel.protocol.genesis.Names;
-import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
 import java.util.List;
 
 /**
- * A change of the set of clusters. It is the last entry of the final cut of a network epoch.
+ * A change of the set of clusters, or of their roles. It is the last entry of the final cut of a
+ * network epoch.
  *
  * @param origin that of the last command before it
  * @param topology the clusters of the network epoch that begins
  */
 public record TopologyEntry(
-    EntryOrigin origin, Topology topology, List<Addition> additions, List<Retirement> retirements)
+    EntryOrigin origin, ClusterSet topology, List<Addition> additions, List<Retirement> retirements)
     implements Entry {
   /** A cluster that starts its chain with {@code configuration}. */
   public record Addition(String name, Configuration configuration) implements Encodable {
@@ -50,7 +51,7 @@ public record TopologyEntry(
   static TopologyEntry decodeFields(EntryOrigin origin, ByteReader reader) {
     return new TopologyEntry(
         origin,
-        Topology.decode(reader),
+        ClusterSet.decode(reader),
         reader.readList(ChainHeights.MAX_CLUSTER_COUNT, Addition::decode),
         reader.readList(ChainHeights.MAX_CLUSTER_COUNT, Retirement::decode));
   }

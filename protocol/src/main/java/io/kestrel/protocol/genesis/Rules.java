@@ -118,6 +118,11 @@ public record Rules(int version) {
     return version >= V5;
   }
 
+  /** Returns whether only some regions can be acceptors. */
+  public boolean hasAcceptors() {
+    return version >= V6;
+  }
+
   /** Returns whether a cluster drops a request for a term that no majority has joined. */
   public boolean expiresTermRequests() {
     return version >= V5;

@@ -16,7 +16,6 @@ import io.kestrel.core.execution.sync.SyncStatus;
 import io.kestrel.core.health.HostProbe;
 import io.kestrel.core.health.SampleWindow;
 import io.kestrel.core.merge.MergeProtocol;
-import io.kestrel.core.merge.MergeRules;
 import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.runtime.AddressProber;
 import io.kestrel.core.runtime.Environment;
@@ -275,7 +274,7 @@ public final class Replica {
         clusterId,
         orderingStatus,
         topology.networkEpoch(),
-        MergeRules.getCoordinatorId(topology, orderingStatus == null ? 0 : orderingStatus.term()),
+        topology.getCoordinatorId(orderingStatus == null ? 0 : orderingStatus.term()),
         chainStatuses,
         state.views.getLedger().getSize(),
         state.views.getLedger().getRulesVersion(),

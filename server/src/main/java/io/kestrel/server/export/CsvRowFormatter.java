@@ -7,7 +7,7 @@ import io.kestrel.protocol.entry.MembershipEntry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.entry.TopologyEntry;
 import io.kestrel.protocol.entry.TransferEntry;
-import io.kestrel.protocol.genesis.Topology;
+import io.kestrel.protocol.genesis.ClusterSet;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKind;
 import java.nio.charset.StandardCharsets;
@@ -113,7 +113,7 @@ public final class CsvRowFormatter {
         .collect(Collectors.joining(" ", "voters ", ""));
   }
 
-  private String describeTopology(Topology topology) {
+  private String describeTopology(ClusterSet topology) {
     return topology.clusterIds().stream()
         .map(this::getRegionName)
         .collect(Collectors.joining(" ", "regions ", ""));

@@ -112,7 +112,7 @@ final class TimestampMerge extends LeaderlessMerge {
         chains.getChains().stream()
             .mapToLong(holder -> holder.getTip().header().getCoveredHeight(chain.getClusterId()))
             .toArray();
-    return MergeRules.findHighestReachedBy(MergeRules.getMajoritySize(topology), heights);
+    return MergeRules.findHighestReachedBy(topology.getMajoritySize(), heights);
   }
 
   private static long getSlot(BatchHeader header) {

@@ -1,7 +1,6 @@
 package io.kestrel.testkit.preload;
 
 import io.kestrel.core.execution.snapshot.Snapshot;
-import io.kestrel.core.merge.MergeRules;
 import io.kestrel.core.stage.DayHistory;
 import io.kestrel.core.stage.ExecutionPoint;
 import io.kestrel.core.stage.TermHistory;
@@ -109,7 +108,7 @@ final class HistoryExecutor {
   }
 
   private int getCoordinatorId() {
-    return MergeRules.getCoordinatorId(genesis.getTopology(), 0);
+    return genesis.getTopology().getCoordinatorId(0);
   }
 
   private BatchHeader createHeader(

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * P1: from its first execution on, each entry is durable on f + 1 replicas in each of a majority of
- * the regions that ordered it. So it survives f faulty replicas per region and the destruction of
+ * the acceptors that ordered it. So it survives f faulty replicas per region and the destruction of
  * any minority of regions. Those count cumulatively: a destroyed or retired region keeps the count
  * that it had. A replica does not count from its release until it is admitted again.
  *
@@ -120,14 +120,14 @@ final class DurabilityChecker {
   void checkPosition(int position) {
     Topology topology = Objects.requireNonNull(findCut(position)).topology();
     List<Integer> holderIds =
-        topology.clusterIds().stream().filter(clusterId -> isHeldBy(clusterId, position)).toList();
+        topology.acceptorIds().stream().filter(clusterId -> isHeldBy(clusterId, position)).toList();
     SimulationFailure.check(
-        holderIds.size() > topology.clusterIds().size() / 2,
+        topology.hasMajority(holderIds::contains),
         "P1",
         "position=%d is durable only in clusterIds=%s, expected a majority of %s",
         position,
         holderIds,
-        topology.clusterIds());
+        topology.acceptorIds());
   }
 
   /** Checks that a replica may drop the entries, or the ID runs, below {@code end}. */

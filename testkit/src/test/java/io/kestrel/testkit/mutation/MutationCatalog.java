@@ -194,7 +194,7 @@ verify(signing, header.nextConfigurationHash() == null || header.epoch() == 0
         new Mutation(
             "cut without a majority in its term",
             "core.merge.MergeRules",
-            "return joinedCount >= getMajoritySize(topology);",
+            "return joinedCount >= topology.getMajoritySize();",
             "return true;",
             MERGE_MODEL,
             DIVERGENT_CUTS),
@@ -227,9 +227,9 @@ long getAcceptedHeight(int clusterId, CutId term) {
             DIVERGENT_CUTS),
         new Mutation(
             "cut committed by a minority",
-            "core.merge.MergeRules",
-            "getMajoritySize(topology), values",
-            "Math.max(1, (topology.clusterIds().size() - 1) / 2), values",
+            "protocol.genesis.Topology",
+            "values.length - getMajoritySize()",
+            "values.length - Math.max(1, getToleratedLossCount())",
             MERGE_MODEL,
             DIVERGENT_CUTS),
         new Mutation(
@@ -415,8 +415,8 @@ long getAcceptedHeight(int clusterId, CutId term) {
         new Mutation(
             "divergence: one region is a majority",
             "core.divergence.ReportTally",
-            "Math.max(1, all.size() / 2)",
-            "all.size() / 2",
+            "signingIds.size() > 1 &&",
+            "",
             echo,
             "P2: |replicas that stopped answering"),
         new Mutation(

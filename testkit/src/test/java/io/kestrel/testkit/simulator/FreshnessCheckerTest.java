@@ -8,6 +8,7 @@ import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.TopologyEntry;
+import io.kestrel.protocol.genesis.ClusterSet;
 import io.kestrel.protocol.receipt.Checkpoint;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,7 +42,7 @@ class FreshnessCheckerTest {
         entries.size() - 1,
         new TopologyEntry(
             entries.getLast().origin(),
-            simulation.getGenesis().getTopology(),
+            ClusterSet.fromTopology(simulation.getGenesis().getTopology()),
             List.of(),
             List.of(new TopologyEntry.Retirement(HOME_CLUSTER_ID, SIGNER_CLUSTER_ID))));
 

@@ -60,11 +60,12 @@ public final class RoleMoves {
   public void moveCoordinator(Call call, Permissions permissions) {
     Principal operator = requireOperatorOf(permissions, List.of(Scope.NETWORK), "the network");
     MoveCoordinator move = call.getFrame().getMoveCoordinator();
-    List<Integer> clusterIds = state.getLedger().getTopology().clusterIds();
+    List<Integer> clusterIds = state.getLedger().getTopology().acceptorIds();
     if (!clusterIds.contains(move.getClusterId())) {
       throw new CallException(
           ErrorCode.NOT_FOUND,
-          "cluster_id=%d, expected one of %s".formatted(move.getClusterId(), clusterIds));
+          "cluster_id=%d, expected one of the acceptors %s"
+              .formatted(move.getClusterId(), clusterIds));
     }
     long seconds = Integer.toUnsignedLong(move.getDurationSeconds());
     if (seconds > MAX_PREFERENCE_SECONDS) {
