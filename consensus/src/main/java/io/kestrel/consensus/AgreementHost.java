@@ -24,8 +24,13 @@ public interface AgreementHost {
 
   void send(PublicKey peer, byte[] message);
 
-  /** Returns whether {@code peer} is connected, and has recently sent a message of any kind. */
+  /** Returns whether {@code peer} is this replica, or is connected and has recently been heard. */
   boolean isPeerResponsive(PublicKey peer);
+
+  /** Returns whether {@code voter}, which may be this replica, is slow, cold or leaving. */
+  default boolean shouldAvoidAsLeader(PublicKey voter) {
+    return false;
+  }
 
   /** Returns for how long the oldest record that the leaders have left out has waited, or 0. */
   default long getBacklogAgeNanos() {

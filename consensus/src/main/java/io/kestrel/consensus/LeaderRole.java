@@ -6,7 +6,9 @@ import io.kestrel.consensus.message.Round;
 import io.kestrel.consensus.message.ViewStatus;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.Batch;
+import io.kestrel.protocol.crypto.PublicKey;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +29,12 @@ final class LeaderRole {
   /** For each voter, the view of its lock at the current height. */
   private final long[] reportedLockViews;
 
+  /** The voters whose reports are not awaited. */
+  private final BitSet skippedVoters = new BitSet();
+
   private @Nullable LockedBatch highestReportedLock;
   private boolean collectingReports;
   private boolean graceElapsed;
-  private int skippedIndex = VoterSet.NOT_A_VOTER;
 
   LeaderRole(AgreementHost host, VoterSet voters, VoteGate gate, long view) {
     this.host = host;
@@ -59,11 +63,19 @@ final class LeaderRole {
   }
 
   /**
-   * Does not wait for the previous leader, which has probably failed. If it alone holds a lock and
-   * this view fails for that reason, the next leader waits for every report.
+   * Does not wait for the previous leader, which has probably failed, nor for unreachable or slow
+   * voters. If they alone hold a lock and this view fails for that reason, the next leader waits
+   * for every report.
    */
-  void skipReportOf(int previousLeaderIndex) {
-    skippedIndex = previousLeaderIndex;
+  void skipReportsOfFailedVoters(int previousLeaderIndex) {
+    for (int index = 0; index < voters.getVoterCount(); index++) {
+      PublicKey voter = voters.getIdentityKey(index);
+      skippedVoters.set(
+          index,
+          index == previousLeaderIndex
+              || !host.isPeerResponsive(voter)
+              || host.shouldAvoidAsLeader(voter));
+    }
   }
 
   /** Handles a status of this view whose height is at most that of {@code round}. */
@@ -111,11 +123,10 @@ final class LeaderRole {
     long highestLockView = getHighestLockView(round);
     long reportCount =
         Arrays.stream(reportedLockViews).filter(view -> view <= highestLockView).count();
-    boolean isSkipping =
-        skippedIndex != VoterSet.NOT_A_VOTER && reportedLockViews[skippedIndex] == NO_REPORT;
-    int expectedCount = voters.getVoterCount() - (isSkipping ? 1 : 0);
-    return reportCount
-        >= (graceElapsed ? voters.getConfiguration().getQuorumSize() : expectedCount);
+    long skippedCount =
+        skippedVoters.stream().filter(index -> reportedLockViews[index] == NO_REPORT).count();
+    return reportCount >= voters.getConfiguration().getQuorumSize()
+        && (graceElapsed || reportCount + skippedCount >= voters.getVoterCount());
   }
 
   private long getHighestLockView(Round round) {

@@ -49,6 +49,7 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
   private final FailureDetector detector;
   private final Function<Configuration, VoterSet> voterSetFactory;
   private final FutureMessageBuffer futureMessages;
+  private final LeaderSkipRule skipRule;
 
   // Replaced with each epoch.
   private VoterSet voters;
@@ -58,12 +59,16 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
   // Replaced with each view.
   private @Nullable LeaderRole leaderRole;
   private boolean viewHasCommitted;
+  private boolean viewIsSkipped;
   private boolean leaderEquivocated;
   private WithholdingDetector withholding = new WithholdingDetector();
 
   // Replaced with each round.
   private VotingRound votingRound;
   private long lastTransmissionNanos;
+
+  /** The leader of the last view with a commit, while only skipped views have followed that. */
+  private int replacedLeaderIndex = VoterSet.NOT_A_VOTER;
 
   private boolean started;
   private boolean probeScheduled;
@@ -86,6 +91,7 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
     this.detector = detector;
     this.voterSetFactory = voterSetFactory;
     this.futureMessages = new FutureMessageBuffer(diagnostics);
+    this.skipRule = new LeaderSkipRule(host);
     voters = voterSetFactory.apply(host.getTip().nextConfiguration());
     history = new VoteHistory(voters.getVoterCount());
     synchronizer = new ViewSynchronizer(voters, scheduler, gate.getState());
@@ -212,6 +218,7 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
       return;
     }
     detector.onCommit();
+    skipRule.onCommit();
     if (routing.requiresCertificateBroadcast() && votingRound.hasProposal()) {
       withholding.recordRound(votingRound.hasCommitCertificate());
     }
@@ -230,13 +237,18 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
   }
 
   private void enterEpoch() {
+    PublicKey previousLeader = voters.getIdentityKey(votingRound.getLeaderIndex());
     voters = voterSetFactory.apply(host.getTip().nextConfiguration());
     history = new VoteHistory(voters.getVoterCount());
     synchronizer = new ViewSynchronizer(voters, scheduler, gate.getState());
     restartGuard.onEpochStarted();
     detector.onEpochStarted(voters);
     futureMessages.retainSenders(voters);
+    replacedLeaderIndex = VoterSet.NOT_A_VOTER;
     enterView();
+    if (!previousLeader.equals(voters.getIdentityKey(votingRound.getLeaderIndex()))) {
+      trySkipView();
+    }
     replayFutureMessages();
   }
 
@@ -253,20 +265,40 @@ final class TwoPhaseEngine implements AgreementEngine, VotingRound.Listener {
         voters.getConfiguration().voters().get(leaderIndex).member().name());
     detector.onViewChanged(synchronizer.getView(), leaderIndex, voters.getConfiguration());
     scheduler.schedule(detector.getAnnouncementTimeoutNanos(), this::checkLeader);
-    int previousLeaderIndex = votingRound.getLeaderIndex();
-    boolean isFirstChange = viewHasCommitted;
-    enterView();
-    if (leaderRole != null && isFirstChange) {
-      leaderRole.skipReportOf(previousLeaderIndex);
+    if (viewHasCommitted) {
+      replacedLeaderIndex = votingRound.getLeaderIndex();
+    } else if (!viewIsSkipped) {
+      replacedLeaderIndex = VoterSet.NOT_A_VOTER;
     }
-    broadcastStatus();
+    enterView();
+    if (leaderRole != null && replacedLeaderIndex != VoterSet.NOT_A_VOTER) {
+      leaderRole.skipReportsOfFailedVoters(replacedLeaderIndex);
+    }
+    if (!trySkipView()) {
+      broadcastStatus();
+    }
     replayFutureMessages();
+  }
+
+  /** Suspects the view that has just started if the rule skips it, and returns whether it did. */
+  private boolean trySkipView() {
+    Configuration configuration = voters.getConfiguration();
+    String reason =
+        skipRule.takeSkipReason(
+            configuration, configuration.voters().get(votingRound.getLeaderIndex()));
+    if (reason == null || !isVoting()) {
+      return false;
+    }
+    viewIsSkipped = true;
+    suspectView(reason);
+    return true;
   }
 
   private void enterView() {
     replaceVotingRound();
     long view = synchronizer.getView();
     viewHasCommitted = view == 0;
+    viewIsSkipped = false;
     leaderEquivocated = false;
     withholding = new WithholdingDetector();
     leaderRole = null;

@@ -68,6 +68,41 @@ record LeaderChangeTest(String engineName) {
   }
 
   @Test
+  void handoverSkipsUnreachableVotersWithoutTimeout() {
+    TestCluster cluster = TestCluster.startCommitting(engineName, 13);
+    IntStream.rangeClosed(1, 4).forEach(id -> cluster.cutPower(cluster.getReplica(id)));
+
+    cluster.getReplica(0).getEngine().handOverLeadership();
+
+    cluster.waitForBatches(2, 30);
+    assertThat(getView(cluster.getReplica(0))).isEqualTo(5);
+  }
+
+  @Test
+  void skipsNoViewIfTheOtherCandidatesCouldAllLie() {
+    TestCluster cluster = TestCluster.startCommitting(engineName, 7);
+    cluster.listProcesses().forEach(voter -> voter.setAvoidedReplicaIds(Set.of(0, 1, 2, 3, 4)));
+
+    cluster.getReplica(0).getEngine().handOverLeadership();
+
+    cluster.waitForBatches(2, 30);
+    assertThat(getView(cluster.getReplica(0))).isEqualTo(1);
+  }
+
+  @Test
+  void votersThatDisagreeOnTheCandidatesSkipOnlyOneRotation() {
+    TestCluster cluster = TestCluster.startCommitting(engineName, 4);
+    for (int id = 0; id < 4; id++) {
+      cluster.getReplica(id).setAvoidedReplicaIds(id < 2 ? Set.of(2, 3) : Set.of(0, 1));
+    }
+
+    cluster.getReplica(0).getEngine().handOverLeadership();
+
+    cluster.waitForBatches(2, 200);
+    assertThat(getView(cluster.getReplica(0))).isLessThanOrEqualTo(10);
+  }
+
+  @Test
   void replacesLeaderThatFollowersSuspect() {
     TestCluster cluster = TestCluster.startCommitting(engineName, 4);
 

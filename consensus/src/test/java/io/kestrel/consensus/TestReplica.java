@@ -55,6 +55,7 @@ final class TestReplica implements AgreementHost, Scheduler, Diagnostics {
   private boolean running = true;
   private boolean acceptingBatches = true;
   private long nextBatchNanos;
+  private Set<Integer> avoidedReplicaIds = Set.of();
   private long eventLoopLagNanos;
   private long diskResumeNanos;
 
@@ -93,6 +94,15 @@ final class TestReplica implements AgreementHost, Scheduler, Diagnostics {
   public boolean isPeerResponsive(PublicKey peer) {
     return cluster.listProcesses(TestKeys.getReplicaId(peer)).stream()
         .anyMatch(sender -> !cluster.getNetwork().isBlocked(sender, this));
+  }
+
+  @Override
+  public boolean shouldAvoidAsLeader(PublicKey voter) {
+    return avoidedReplicaIds.contains(TestKeys.getReplicaId(voter));
+  }
+
+  void setAvoidedReplicaIds(Set<Integer> replicaIds) {
+    avoidedReplicaIds = replicaIds;
   }
 
   @Override

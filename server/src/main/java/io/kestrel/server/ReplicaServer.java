@@ -25,6 +25,7 @@ import io.kestrel.server.monitoring.EventLog;
 import io.kestrel.server.monitoring.MonitoringEndpoint;
 import io.kestrel.server.monitoring.ReplicaMetrics;
 import io.kestrel.server.runtime.EventLoops;
+import io.kestrel.server.runtime.LostTimeMeter;
 import io.kestrel.server.runtime.ReplicaThread;
 import io.kestrel.server.runtime.SoftwareVersion;
 import io.kestrel.server.runtime.StageThreads;
@@ -295,6 +296,7 @@ public final class ReplicaServer implements AutoCloseable {
     created.setHostProbe(
         new HostProbe(
             ReplicaMetrics::getCollectorNanos,
+            LostTimeMeter.getInstance()::getLostNanos,
             network::takePacketCounts,
             network::getMismatchedPeers));
     created.enableSnapshotCertificates(storage);

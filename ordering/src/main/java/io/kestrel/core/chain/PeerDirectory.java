@@ -336,11 +336,11 @@ public final class PeerDirectory implements ChainListener {
         : List.copyOf(relays);
   }
 
-  /** Returns whether operators have asked for this replica to be removed or replaced. */
-  public boolean isOwnRemovalPending() {
-    MemberState member = views.getLedger().findMember(chains.getOwnClusterId(), identityKey);
+  /** Returns whether a pending change removes or replaces {@code localVoter}. */
+  public boolean isRemovalPending(PublicKey localVoter) {
+    MemberState member = views.getLedger().findMember(chains.getOwnClusterId(), localVoter);
     return member != null
-        && getVoters(chains.getOwnClusterId()).contains(identityKey)
+        && getVoters(chains.getOwnClusterId()).contains(localVoter)
         && isLeaving(chains.getOwnClusterId(), member);
   }
 

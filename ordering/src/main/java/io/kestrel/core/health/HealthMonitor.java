@@ -5,22 +5,19 @@ import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.ReplicaLog;
 import io.kestrel.core.chain.ViewHolder;
-import io.kestrel.core.merge.MergeRules;
 import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.TimedStep;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.genesis.Topology;
-import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.membership.Voter;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -50,10 +47,9 @@ public final class HealthMonitor {
   /** A peer lags if it lacks what this replica had this many samples ago: 2 to 3 s. */
   private static final int LAG_SAMPLE_COUNT = 3;
 
-  // A machine that other tenants slow down shows it in its syncs; see journal/tail-at-peak.md.
-  private static final double MAX_FOLLOWER_SYNC_RATIO = 1.7;
-  private static final double MAX_LEADER_SYNC_RATIO = 2.2;
-  private static final long MIN_SYNC_EXCESS_MICROS = 1_200;
+  /** Execution that finishes no cut for this many ticks has stopped, and is not only behind. */
+  private static final int STALLED_EXECUTION_TICK_COUNT = 3;
+
   private static final int MIN_COMPARED_SYNC_COUNT = 150;
 
   /** Above this, the time of a sync is mostly that of waiting for a core. */
@@ -75,8 +71,10 @@ public final class HealthMonitor {
   private final Supplier<@Nullable OrderingStatus> orderingStatus;
   private final LongConsumer pressureListener;
   private final Environment environment;
-  private final Map<PublicKey, PeerHealth> peers = new HashMap<>();
-  private final ImpairmentTracker impairment;
+  private final PeerReports peers;
+  private final SpeedComparison speed;
+  private final ImpairmentTracker machine;
+  private final ImpairmentTracker backlog;
   private HostProbe hostProbe = HostProbe.NONE;
   private long cpuPressurePercent;
   private long medianPressurePercent;
@@ -86,6 +84,9 @@ public final class HealthMonitor {
   private long collectorPauseNanos;
   private long stalledWriteNumber;
   private long syncStallNanos;
+  private CutId executedCut = CutId.GENESIS;
+  private int executionStallTickCount;
+  private Impairment reportedImpairment = Impairment.NONE;
   private boolean hasCaughtUp;
   private boolean hasReachedPeers;
   private Cause reportedCause = Cause.NONE;
@@ -112,7 +113,12 @@ public final class HealthMonitor {
     this.directory = directory;
     this.orderingStatus = orderingStatus;
     this.environment = environment;
-    this.impairment = new ImpairmentTracker(environment.scheduler(), this::isMajorityImpaired);
+    this.peers = new PeerReports(chains, directory);
+    this.speed = new SpeedComparison(peers, environment.scheduler());
+    this.machine =
+        new ImpairmentTracker(environment.scheduler(), () -> isShared(Impairment.MACHINE));
+    this.backlog =
+        new ImpairmentTracker(environment.scheduler(), () -> isShared(Impairment.BACKLOG));
   }
 
   public void setHostProbe(HostProbe probe) {
@@ -126,7 +132,8 @@ public final class HealthMonitor {
   }
 
   public void onMessage(PublicKey sender, byte[] message) {
-    getPeer(sender)
+    peers
+        .getPeer(sender)
         .recordReport(
             ByteReader.decode(message, HealthReport::decode),
             window.listSamples(LAG_SAMPLE_COUNT).getLast().progress,
@@ -134,15 +141,19 @@ public final class HealthMonitor {
   }
 
   public void onPeerDisconnected(PublicKey key) {
-    PeerHealth peer = peers.get(key);
-    if (peer != null) {
-      peer.recordDisconnection();
-    }
+    peers.recordDisconnection(key);
   }
 
-  /** Returns whether this replica is impaired, and at least half of the voters are not. */
-  public boolean shouldDrain() {
-    return impairment.shouldDrain();
+  /** Returns the worst impairment of this replica that at least half of the voters do not have. */
+  public Impairment getUnsharedImpairment() {
+    return selectImpairment(ImpairmentTracker::shouldDrain);
+  }
+
+  private Impairment selectImpairment(Predicate<ImpairmentTracker> isActive) {
+    if (isActive.test(machine)) {
+      return Impairment.MACHINE;
+    }
+    return isActive.test(backlog) ? Impairment.BACKLOG : Impairment.NONE;
   }
 
   public HealthStatus getStatus() {
@@ -165,7 +176,7 @@ public final class HealthMonitor {
     if (key.equals(directory.getIdentityKey())) {
       return new HealthStatus.VoterHealth(member.name(), own, 0, 0);
     }
-    PeerHealth peer = getPeer(key);
+    PeerHealth peer = peers.getPeer(key);
     return new HealthStatus.VoterHealth(
         member.name(),
         peer.getDiagnosis(directory.isResponsive(key), getNowNanos()),
@@ -186,28 +197,48 @@ public final class HealthMonitor {
     // Neither is the backlog of a region that returns.
     boolean isCatchingUp = sampleCount < SampleWindow.SAMPLE_COUNT || chains.isOwnRegionReturning();
     sample.totalLagNanos += isCatchingUp ? 0 : lagNanos;
-    long delayNanos = isCatchingUp ? 0 : Math.max(lagNanos, executionLagNanos.getAsLong());
     stores.onTick();
-    // These delay receipts already, so the roles should not wait for the diagnosis.
-    if (delayNanos >= directory.scaleInterval(PAUSED_SAMPLE_LAG_NANOS)
-        || stores.isExecutionBlocked()) {
-      boolean isReported = impairment.isImpaired();
-      impairment.recordSymptom(Scheduler.TICK_NANOS + 2 * directory.getEventLoopLagNanos());
-      if (!isReported) {
-        sendReports(diagnoseReplica());
-      }
-    }
+    speed.recordLostTime(hostProbe.lostNanos().getAsLong());
+    detectSymptoms(lagNanos, isCatchingUp);
     hasReachedPeers = hasReachedPeers || reachesFirstLedgerSizes();
     measureSyncStall(sample);
     measureChainStalls(sample);
     if (sampleCount == 0 || getNowNanos() - sampleStartNanos >= SAMPLE_NANOS) {
       closeSample(sample);
       cpuPressurePercent = environment.workers().sampleCpuPressurePercent();
-      medianPressurePercent = computeMedianPressurePercent();
+      // A voter without a recent report counts as 0, so f liars cannot exceed a correct value.
+      medianPressurePercent =
+          peers.computeMedian(
+              cpuPressurePercent, peer -> peer.getCpuPressurePercent(getNowNanos()));
       pressureListener.accept(medianPressurePercent);
       updateDiagnosis();
     }
     scheduleTick();
+  }
+
+  /** These delay receipts already, so the roles should not wait for the diagnosis. */
+  private void detectSymptoms(long lagNanos, boolean isCatchingUp) {
+    long cutWaitNanos = executionLagNanos.getAsLong();
+    boolean isWaiting = cutWaitNanos > 0 && executedCut.equals(views.getExecutedCut());
+    executionStallTickCount = isWaiting ? executionStallTickCount + 1 : 0;
+    executedCut = views.getExecutedCut();
+
+    long reportDelayNanos = Scheduler.TICK_NANOS + 2 * directory.getEventLoopLagNanos();
+    long maxDelayNanos = directory.scaleInterval(PAUSED_SAMPLE_LAG_NANOS);
+    if (stores.isExecutionBlocked()
+        || (!isCatchingUp && Math.max(lagNanos, cutWaitNanos) >= maxDelayNanos)) {
+      backlog.recordSymptom(reportDelayNanos);
+    }
+    boolean isExecutionStalled =
+        executionStallTickCount > directory.scaleInterval(STALLED_EXECUTION_TICK_COUNT);
+    if ((isExecutionStalled && (!isCatchingUp || stores.isExecutionBlocked()))
+        || speed.losesMoreTime(machine.isImpaired())) {
+      machine.recordSymptom(reportDelayNanos);
+    }
+    if (speed.isReportDue()
+        || selectImpairment(ImpairmentTracker::isImpaired).compareTo(reportedImpairment) > 0) {
+      sendReports(diagnoseReplica());
+    }
   }
 
   /** Counts ticks instead of time, so that a pause of the process is not blamed on the disk. */
@@ -272,92 +303,65 @@ public final class HealthMonitor {
   }
 
   private void updateDiagnosis() {
-    peers.keySet().removeIf(key -> !directory.isLocalPeer(key));
+    peers.removeFormerPeers();
     boolean hadLoss =
-        peers.values().stream()
-            .anyMatch(peer -> peer.getLossPerMillion(getNowNanos()) > MAX_LOSS_PER_MILLION);
+        peers.hasMatchingPeer(peer -> peer.getLossPerMillion(getNowNanos()) > MAX_LOSS_PER_MILLION);
     for (PublicKey key : directory.getLocalPeers()) {
-      getPeer(key).recordPackets(hostProbe.packetCounter().apply(key));
+      peers.getPeer(key).recordPackets(hostProbe.packetCounter().apply(key));
     }
     Diagnosis diagnosis = diagnoseReplica();
     if (diagnosis.cause() != reportedCause) {
       reportedCause = diagnosis.cause();
       environment.diagnostics().recordEvent("diagnosis_changed", "%s", diagnosis);
     }
-    if (diagnosis.cause() == Cause.PACKET_LOSS && hadLoss && !impairment.isImpaired()) {
+    if (diagnosis.cause() == Cause.PACKET_LOSS && hadLoss && !machine.isImpaired()) {
       // The loss preceded this sample, so the voters that share it have had time to report it.
-      impairment.recordSymptom(Scheduler.TICK_NANOS);
+      machine.recordSymptom(Scheduler.TICK_NANOS);
     } else if (DEVICE_CAUSES.contains(diagnosis.cause())
-        || isSlowerThanPeers(diagnosis.syncMicros())) {
-      impairment.recordSymptom(SAMPLE_NANOS + Scheduler.TICK_NANOS);
+        || (areSyncsComparable() && speed.syncsSlower(diagnosis.syncMicros()))) {
+      machine.recordSymptom(SAMPLE_NANOS + Scheduler.TICK_NANOS);
     }
     sendReports(diagnosis);
   }
 
   private void sendReports(Diagnosis diagnosis) {
     Progress progress = window.listSamples(1).getFirst().progress;
+    reportedImpairment = selectImpairment(ImpairmentTracker::isImpaired);
+    long lostNanos = speed.takeLostNanos();
     for (PublicKey key : directory.getLocalPeers()) {
       HealthReport report =
-          getPeer(key)
+          peers
+              .getPeer(key)
               .createReport(
-                  diagnosis, impairment.isImpaired(), progress, cpuPressurePercent, getNowNanos());
+                  diagnosis,
+                  reportedImpairment,
+                  lostNanos,
+                  progress,
+                  cpuPressurePercent,
+                  getNowNanos());
       environment.network().send(key, Topic.HEALTH, report.toBytes());
     }
   }
 
-  /** Returns whether at least half of the voters sync much faster than {@code syncMicros}. */
-  private boolean isSlowerThanPeers(long syncMicros) {
-    OrderingStatus status = orderingStatus.get();
+  private boolean areSyncsComparable() {
     long syncCount =
         window.listSamples(MEDIAN_SAMPLE_COUNT).stream()
             .mapToLong(sample -> sample.getCount(TimedStep.LOG_SYNC))
             .sum();
-    if (status == null
-        || syncCount < MIN_COMPARED_SYNC_COUNT
-        || cpuPressurePercent > MAX_COMPARED_PRESSURE_PERCENT) {
-      return false;
-    }
-    double maxRatio = status.leading() ? MAX_LEADER_SYNC_RATIO : MAX_FOLLOWER_SYNC_RATIO;
-    double fastMicros =
-        Math.min(syncMicros / maxRatio, (double) (syncMicros - MIN_SYNC_EXCESS_MICROS));
-    return !isSharedByMajority(peer -> peer.getSyncMicros(getNowNanos()) > fastMicros);
+    return syncCount >= MIN_COMPARED_SYNC_COUNT
+        && cpuPressurePercent <= MAX_COMPARED_PRESSURE_PERCENT;
   }
 
-  /**
-   * A voter without a recent report counts as 0, so f liars cannot exceed a correct voter's value.
-   */
-  private long computeMedianPressurePercent() {
-    List<PublicKey> voters = directory.getVoters(chains.getOwnClusterId());
-    return MergeRules.findHighestReachedBy(
-        voters.size() / 2 + 1,
-        voters.stream()
-            .mapToLong(
-                key ->
-                    key.equals(directory.getIdentityKey())
-                        ? cpuPressurePercent
-                        : getPeer(key).getCpuPressurePercent(getNowNanos()))
-            .toArray());
-  }
-
-  private boolean isMajorityImpaired() {
+  private boolean isShared(Impairment impairment) {
     boolean isBlockedByDisk = syncStallNanos >= HUNG_SYNC_NANOS || stores.isExecutionBlocked();
     return (medianPressurePercent >= SATURATED_PRESSURE_PERCENT && !isBlockedByDisk)
-        || isSharedByMajority(peer -> peer.isImpaired(getNowNanos()));
-  }
-
-  /** Returns whether this replica and the peers with {@code hasSymptom} are most of the voters. */
-  private boolean isSharedByMajority(Predicate<PeerHealth> hasSymptom) {
-    List<PublicKey> voters = directory.getVoters(chains.getOwnClusterId());
-    return voters.stream()
-            .filter(key -> key.equals(directory.getIdentityKey()) || hasSymptom.test(getPeer(key)))
-            .count()
-        > voters.size() / 2;
+        || peers.isSharedByMajority(peer -> peer.hasImpairment(impairment, getNowNanos()));
   }
 
   private Diagnosis diagnoseReplica() {
     List<Sample> samples = window.listSamples(SampleWindow.SAMPLE_COUNT);
     long syncMicros = computeMedianMicros(Sample::getSyncNanos);
-    long lossPerMillion = findWeakQuorumValue(peer -> peer.getLossPerMillion(getNowNanos()));
+    long lossPerMillion = peers.findWeakQuorumValue(peer -> peer.getLossPerMillion(getNowNanos()));
     boolean isHung = syncStallNanos >= HUNG_SYNC_NANOS;
     boolean isLagging = isLagging();
     Cause cause;
@@ -395,16 +399,7 @@ public final class HealthMonitor {
    * lacks.
    */
   private boolean reachesFirstLedgerSizes() {
-    List<PublicKey> voters = directory.getVoters(chains.getOwnClusterId());
-    long reachedCount =
-        voters.stream()
-            .filter(
-                key ->
-                    key.equals(directory.getIdentityKey())
-                        || getPeer(key).getFirstLedgerSize() <= views.getLedger().getSize())
-            .count();
-    return !voters.isEmpty()
-        && reachedCount >= voters.size() - Configuration.computeFaultTolerance(voters.size());
+    return peers.isSharedByQuorum(peer -> peer.getFirstLedgerSize() <= views.getLedger().getSize());
   }
 
   private boolean mayVote() {
@@ -413,29 +408,13 @@ public final class HealthMonitor {
   }
 
   private boolean isLagging() {
-    return findWeakQuorumValue(peer -> peer.isAhead(getNowNanos()) ? 1 : 0) > 0;
-  }
-
-  /** Returns the highest value that f + 1 of the other voters reach. */
-  private long findWeakQuorumValue(ToLongFunction<PeerHealth> getValue) {
-    List<PublicKey> voters = directory.getVoters(chains.getOwnClusterId());
-    return MergeRules.findHighestReachedBy(
-        Configuration.computeFaultTolerance(voters.size()) + 1,
-        voters.stream()
-            .filter(key -> !key.equals(directory.getIdentityKey()))
-            .map(this::getPeer)
-            .mapToLong(getValue)
-            .toArray());
+    return peers.findWeakQuorumValue(peer -> peer.isAhead(getNowNanos()) ? 1 : 0) > 0;
   }
 
   private long computeMedianMicros(ToLongFunction<Sample> getNanos) {
     long[] nanos =
         window.listSamples(MEDIAN_SAMPLE_COUNT).stream().mapToLong(getNanos).sorted().toArray();
     return TimeUnit.NANOSECONDS.toMicros(nanos[nanos.length / 2]);
-  }
-
-  private PeerHealth getPeer(PublicKey key) {
-    return peers.computeIfAbsent(key, _ -> new PeerHealth());
   }
 
   private long getNowNanos() {

@@ -7,7 +7,8 @@ import io.kestrel.protocol.codec.Encodable;
 /**
  * What a replica sends to each member of its cluster once a second.
  *
- * @param impaired whether the sender has recently had a pause, a slow disk or packet loss
+ * @param impairment the worst that the sender has recently had
+ * @param lostNanos the time that the sender has recently lost; see {@link SpeedComparison}
  * @param sendNanos the sender's monotonic time
  * @param echoNanos the receiver's last {@code sendNanos} plus the time since its arrival, or 0
  * @param receiverLags whether the receiver's last report was seconds behind the sender
@@ -16,7 +17,8 @@ import io.kestrel.protocol.codec.Encodable;
  */
 record HealthReport(
     Diagnosis diagnosis,
-    boolean impaired,
+    Impairment impairment,
+    long lostNanos,
     Progress progress,
     long sendNanos,
     long echoNanos,
@@ -27,7 +29,8 @@ record HealthReport(
   static HealthReport decode(ByteReader reader) {
     return new HealthReport(
         Diagnosis.decode(reader),
-        reader.readBoolean(),
+        reader.readEnum(Impairment.values()),
+        reader.readNonNegativeLong("lostNanos"),
         Progress.decode(reader),
         reader.readLong(),
         reader.readLong(),
@@ -38,7 +41,7 @@ record HealthReport(
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.write(diagnosis).writeBoolean(impaired).write(progress);
+    writer.write(diagnosis).writeEnum(impairment).writeLong(lostNanos).write(progress);
     writer.writeLong(sendNanos).writeLong(echoNanos);
     writer.writeBoolean(receiverLags).writeLong(lossPerMillion).writeLong(cpuPressurePercent);
   }

@@ -44,14 +44,16 @@ final class PeerHealth {
 
   HealthReport createReport(
       Diagnosis diagnosis,
-      boolean impaired,
+      Impairment impairment,
+      long lostNanos,
       Progress progress,
       long cpuPressurePercent,
       long nowNanos) {
     long echoNanos = report == null ? 0 : report.sendNanos() + nowNanos - arrivalNanos;
     return new HealthReport(
         diagnosis,
-        impaired,
+        impairment,
+        lostNanos,
         progress,
         nowNanos,
         echoNanos,
@@ -77,9 +79,14 @@ final class PeerHealth {
   }
 
   /** A voter without a recent report can take no role either. */
-  boolean isImpaired(long nowNanos) {
+  boolean hasImpairment(Impairment minImpairment, long nowNanos) {
     HealthReport recent = findRecentReport(nowNanos);
-    return recent == null || recent.impaired();
+    return recent == null || recent.impairment().compareTo(minImpairment) >= 0;
+  }
+
+  long getLostNanos(long nowNanos) {
+    HealthReport recent = findRecentReport(nowNanos);
+    return recent == null ? Long.MAX_VALUE : recent.lostNanos();
   }
 
   long getSyncMicros(long nowNanos) {

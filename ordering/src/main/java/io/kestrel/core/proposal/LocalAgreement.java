@@ -200,6 +200,11 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
   }
 
   @Override
+  public boolean shouldAvoidAsLeader(PublicKey voter) {
+    return directory.isDeprioritized(voter) || directory.isRemovalPending(voter);
+  }
+
+  @Override
   public long getBacklogAgeNanos() {
     long nowNanos = scheduler.getMonotonicNanos();
     return nowNanos - Math.min(nowNanos, builder.getOldestRecordNanos(getOwnChain()));

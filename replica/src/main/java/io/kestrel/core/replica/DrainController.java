@@ -4,6 +4,7 @@ import io.kestrel.core.apiadapter.WriteStatusPublisher;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.exchange.BatchExchange;
 import io.kestrel.core.health.HealthMonitor;
+import io.kestrel.core.health.Impairment;
 import io.kestrel.core.proposal.LocalAgreement;
 import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.runtime.Environment;
@@ -16,7 +17,9 @@ import java.util.Locale;
 final class DrainController {
   private enum Reason {
     NONE,
-    /** The ledger already excludes it from the routes, and the next epoch names another leader. */
+    /** Only the clients move. The other roles would take their load to the next voter. */
+    BACKLOG,
+    /** The successor leads before the epoch ends, while this replica still serves its routes. */
     REMOVAL,
     IMPAIRMENT,
     SHUTDOWN
@@ -62,10 +65,13 @@ final class DrainController {
     if (reason == Reason.SHUTDOWN) {
       return;
     }
-    if (health.shouldDrain()) {
+    Impairment impairment = health.getUnsharedImpairment();
+    if (impairment == Impairment.MACHINE) {
       setReason(Reason.IMPAIRMENT);
+    } else if (directory.isRemovalPending(directory.getIdentityKey())) {
+      setReason(Reason.REMOVAL);
     } else {
-      setReason(directory.isOwnRemovalPending() ? Reason.REMOVAL : Reason.NONE);
+      setReason(impairment == Impairment.BACKLOG ? Reason.BACKLOG : Reason.NONE);
     }
   }
 
@@ -78,7 +84,7 @@ final class DrainController {
         .diagnostics()
         .recordEvent("drain_changed", "reason=%s", reason.name().toLowerCase(Locale.ROOT));
     boolean drainsAllRoles = reason == Reason.IMPAIRMENT || reason == Reason.SHUTDOWN;
-    agreement.setDraining(drainsAllRoles);
+    agreement.setDraining(drainsAllRoles || reason == Reason.REMOVAL);
     exchange.setDraining(drainsAllRoles);
     api.setDraining(reason != Reason.NONE);
   }

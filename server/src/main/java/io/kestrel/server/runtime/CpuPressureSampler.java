@@ -41,7 +41,7 @@ final class CpuPressureSampler {
         (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     return new CpuPressureSampler(
         Path.of("/proc/thread-self/schedstat"),
-        () -> Math.max(cores.sampleLoad(), system.getCpuLoad()),
+        () -> Math.max(cores.sampleShares().load(), system.getCpuLoad()),
         otherStagesRunNanos);
   }
 

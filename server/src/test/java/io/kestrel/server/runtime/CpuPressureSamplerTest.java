@@ -35,7 +35,7 @@ class CpuPressureSamplerTest {
     assertThat(
             new CpuPressureSampler(directory.resolve("absent"), () -> 1, () -> 0).samplePercent())
         .isZero();
-    assertThat(new CoreLoadSampler(directory).sampleLoad()).isOne();
+    assertThat(new CoreLoadSampler(directory).sampleShares().load()).isOne();
   }
 
   @Test
@@ -61,10 +61,10 @@ class CpuPressureSamplerTest {
         """;
     CoreLoadSampler sampler = new CoreLoadSampler(directory);
     Files.writeString(directory.resolve("stat"), template.formatted(0, 0));
-    assertThat(sampler.sampleLoad()).isZero();
+    assertThat(sampler.sampleShares().load()).isZero();
 
     Files.writeString(directory.resolve("stat"), template.formatted(100, 50));
 
-    assertThat(sampler.sampleLoad()).isEqualTo(0.75);
+    assertThat(sampler.sampleShares()).isEqualTo(new CoreLoadSampler.Shares(0.75, 0.25));
   }
 }

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * forgery.
  */
 final class ForgingNetwork extends LyingNetwork {
+  private static final int STATUSES_PER_FORGERY = 4;
   private static final long FAR_FUTURE = 1L << 40;
 
   private final Runnable countAttempt;
@@ -85,13 +86,16 @@ final class ForgingNetwork extends LyingNetwork {
 
           case ExchangeMessage.Status status -> {
             sendUnsolicited(key, peer);
-            yield new ExchangeMessage.Status(
-                    forger.forgeHeights(status.heights()),
-                    random.nextLong(2 * status.wallClockMillis()),
-                    random.nextLong(FAR_FUTURE) >> random.nextInt(Long.SIZE),
-                    random.nextBoolean(),
-                    status.echoNanos())
-                .toBytes();
+            // Voters skip a leader that claims to be cold or behind, so it would forge no proposal.
+            yield random.nextInt(STATUSES_PER_FORGERY) > 0
+                ? null
+                : new ExchangeMessage.Status(
+                        forger.forgeHeights(status.heights()),
+                        random.nextLong(2 * status.wallClockMillis()),
+                        random.nextLong(FAR_FUTURE) >> random.nextInt(Long.SIZE),
+                        random.nextBoolean(),
+                        status.echoNanos())
+                    .toBytes();
           }
           case null, default -> null;
         };

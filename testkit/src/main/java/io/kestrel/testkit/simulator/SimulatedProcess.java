@@ -50,6 +50,8 @@ public final class SimulatedProcess implements Scheduler, Workers {
   private long clockOffsetMillis;
   private boolean alive = true;
   private boolean paused;
+  private long pauseChangeNanos;
+  private long pausedNanos;
   private long cpuPressurePercent;
   private LongSupplier archiveDelayNanos = () -> 0;
   private IntSupplier checkCostFactor = () -> 1;
@@ -94,12 +96,19 @@ public final class SimulatedProcess implements Scheduler, Workers {
   }
 
   public void setPaused(boolean paused) {
+    pausedNanos += this.paused ? events.getNowNanos() - pauseChangeNanos : 0;
+    pauseChangeNanos = events.getNowNanos();
     this.paused = paused;
     if (!paused) {
       List<Task> tasks = List.copyOf(deferred);
       deferred.clear();
       tasks.forEach(this::runOnCore);
     }
+  }
+
+  /** Returns the total duration of the pauses that have ended. */
+  long getPausedNanos() {
+    return pausedNanos;
   }
 
   /**

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -437,7 +438,8 @@ public final class SimulatedReplica {
             storage,
             new SimulatedAddressProber(simulation, host, process),
             hooks.getMergeProtocol());
-    replica.setHostProbe(new HostProbe(() -> 0, endpoint::takePacketCounts));
+    replica.setHostProbe(
+        new HostProbe(() -> 0, process::getPausedNanos, endpoint::takePacketCounts, Set::of));
     OrderChecker checker = simulation.getOrderChecker();
     replica.addChainListener((_, batch, _) -> checker.checkBatch(getName(), batch.batch()));
     replica.addExecutionListener(

@@ -30,6 +30,7 @@ final class MutationCatalog {
             MembershipMutations.listMutations(),
             HandoverMutations.listMutations(),
             TimeoutMutations.listMutations(),
+            RoleMutations.listMutations(),
             SettlementMutations.listMutations(),
             CommandMutations.listMutations(),
             IndexMutations.listMutations(),

@@ -143,8 +143,8 @@ final class OrderingViewMutations {
         new Mutation(
             "view: a leader that lags alone stays",
             "core.health.HealthMonitor",
-            "Math.max(lagNanos, executionLagNanos.getAsLong())",
-            "lagNanos",
+            "isWaiting ? executionStallTickCount + 1 : 0",
+            "0",
             Detector.create("simulator.OrderingLagTest", "leaderThatLagsAloneHandsOver"),
             "the leader"));
   }
