@@ -1,6 +1,7 @@
 package io.kestrel.client;
 
 import io.kestrel.client.internal.ConnectionCore;
+import io.kestrel.client.internal.read.ContactReader;
 import io.kestrel.client.internal.read.StatementPoll;
 import io.kestrel.client.internal.session.CallContext;
 import io.kestrel.client.internal.session.Failures;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The calls that every kind of principal may make. Clients are thread-safe and hold no resources.
  */
-public abstract sealed class PrincipalClient permits AccountReader, OperatorClient {
+public abstract sealed class PrincipalClient
+    permits AccountReader, MailboxPrincipal, OperatorClient {
   final ConnectionCore core;
   final Duration timeout;
 
@@ -137,6 +139,19 @@ public abstract sealed class PrincipalClient permits AccountReader, OperatorClie
             core.getDirectoryReader()
                 .readDirectory(new StatementPoll(core, callContext, head))
                 .thenApply(directory -> new Verified<>(directory, head)));
+  }
+
+  /**
+   * Reads the mailboxes and the banks' keys for messages.
+   *
+   * @param known an earlier result, which is returned if it is current, or {@link Contacts#EMPTY}
+   */
+  public final CompletableFuture<Verified<Contacts>> getContacts(Contacts known) {
+    return runRead(
+        (callContext, head) ->
+            new ContactReader(new StatementPoll(core, callContext, head))
+                .readContacts(known)
+                .thenApply(contacts -> new Verified<>(contacts, head)));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")

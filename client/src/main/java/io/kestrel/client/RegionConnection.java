@@ -130,6 +130,10 @@ public final class RegionConnection implements AutoCloseable {
     return new AuditorClient(core, timeout, core.addKeyPrincipal(Role.ROLE_AUDITOR, signer));
   }
 
+  public MailboxPrincipal openMailbox(Signer signer) {
+    return new MailboxPrincipal(core, timeout, core.addKeyPrincipal(Role.ROLE_MAILBOX, signer));
+  }
+
   public OperatorClient openOperator(Signer signer) {
     return new OperatorClient(core, timeout, core.addKeyPrincipal(Role.ROLE_OPERATOR, signer));
   }

@@ -52,7 +52,7 @@ final class CommandExecution {
     this.registry = registry;
     this.governance = governance;
     this.draft = governance.createDraft();
-    this.registryRules = new RegistryRules(scheme, registry, draft, position);
+    this.registryRules = new RegistryRules(signing, registry, draft, position);
     this.command = command;
     this.position = position;
     this.timestampMillis = timestampMillis;

@@ -291,7 +291,11 @@ public final class Ledger extends LedgerReader {
 
   /** Returns the current state without its accounts. Takes constant time unless a bank changed. */
   public LedgerView createView() {
-    return new LedgerView(this, registry.banks.getView(), registry.directory.getItemCounts());
+    return new LedgerView(
+        this,
+        registry.banks.getView(),
+        registry.directory.getItemCounts(),
+        registry.contacts.capture());
   }
 
   /**

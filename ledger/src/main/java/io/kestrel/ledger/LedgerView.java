@@ -14,6 +14,7 @@ public final class LedgerView extends LedgerReader {
   private final Governance governance;
   private final BankView banks;
   private final Map<Integer, Integer> directoryItemCountsByBankId;
+  private final ContactTable.Image contactTable;
   private final RegistryCounts registryCounts;
   private final long size;
   private final long membershipVersion;
@@ -21,10 +22,15 @@ public final class LedgerView extends LedgerReader {
   private final boolean hasExpiryBacklog;
   private final boolean lacksRecoveredPrefix;
 
-  LedgerView(Ledger ledger, BankView banks, Map<Integer, Integer> directoryItemCountsByBankId) {
+  LedgerView(
+      Ledger ledger,
+      BankView banks,
+      Map<Integer, Integer> directoryItemCountsByBankId,
+      ContactTable.Image contactTable) {
     this.signing = ledger.getSigning();
     this.governance = ledger.getGovernance();
     this.banks = banks;
+    this.contactTable = contactTable;
     this.directoryItemCountsByBankId = directoryItemCountsByBankId;
     this.registryCounts = ledger.getRegistryCounts();
     this.size = ledger.getSize();
@@ -72,6 +78,10 @@ public final class LedgerView extends LedgerReader {
   @Override
   public List<Bank> listBanks() {
     return banks.listBanks();
+  }
+
+  public ContactTable.Image getContactTable() {
+    return contactTable;
   }
 
   @Override

@@ -28,7 +28,8 @@ final class Registry {
       TableImage holdRows,
       TableImage reservationRows,
       TableImage reservationCountRows,
-      DirectoryTable.Image directory) {
+      DirectoryTable.Image directory,
+      ContactTable.Image contacts) {
     static Image decode(ByteReader reader, int formatVersion) {
       List<Bank> banks =
           reader.readList(MAX_BANK_COUNT, source -> Bank.decode(source, formatVersion));
@@ -52,7 +53,9 @@ final class Registry {
               sections.readSection(
                   SnapshotSections.DIRECTORY,
                   DirectoryTable.Image::decode,
-                  DirectoryTable.Image.EMPTY));
+                  DirectoryTable.Image.EMPTY),
+              sections.readSection(
+                  SnapshotSections.CONTACTS, ContactTable.Image::decode, ContactTable.Image.EMPTY));
       sections.expectEnd();
       return image;
     }
@@ -69,6 +72,9 @@ final class Registry {
         if (directory.revision() > 0) {
           writer.writeByte(SnapshotSections.DIRECTORY).write(directory);
         }
+        if (!contacts.isEmpty()) {
+          writer.writeByte(SnapshotSections.CONTACTS).write(contacts);
+        }
         SnapshotSections.writeEnd(writer);
       }
     }
@@ -77,6 +83,7 @@ final class Registry {
   final BankTable banks = new BankTable();
   final AccountTable accounts = new AccountTable();
   final DirectoryTable directory = new DirectoryTable();
+  final ContactTable contacts = new ContactTable();
   final LimitTable limits = new LimitTable();
   final ReservationTable reservations = new ReservationTable(banks, accounts);
   final NavigableSet<PublicKey> auditors = new TreeSet<>();
@@ -142,7 +149,8 @@ final class Registry {
         accounts.holds.capture(),
         reservations.rows.capture(),
         reservations.bankCounts.capture(),
-        directory.capture());
+        directory.capture(),
+        contacts.capture());
   }
 
   /** Lets writes reuse the pages of this registry's own {@code image}, which nobody reads again. */
@@ -164,6 +172,7 @@ final class Registry {
     applyToTables(image, resetTable);
     banks.replaceBanks(image.banks());
     directory.restore(image.directory());
+    contacts.restore(image.contacts());
     auditors.clear();
     auditors.addAll(image.auditors());
   }

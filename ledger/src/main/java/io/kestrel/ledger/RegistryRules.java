@@ -4,9 +4,11 @@ import static io.kestrel.ledger.CommandRejection.requireCapacity;
 import static io.kestrel.ledger.CommandRejection.requireValidKey;
 
 import io.kestrel.protocol.command.AccountState;
+import io.kestrel.protocol.command.ContactOperation;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SignatureScheme;
+import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.directory.DirectoryEntry;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
@@ -21,14 +23,16 @@ final class RegistryRules {
   private final SignatureScheme scheme;
   private final Registry registry;
   private final Governance governance;
+  private final ContactRules contactRules;
   private final long position;
   private long openedAccountCount;
 
-  RegistryRules(SignatureScheme scheme, Registry registry, Governance governance, long position) {
-    this.scheme = scheme;
+  RegistryRules(SigningContext signing, Registry registry, Governance governance, long position) {
+    this.scheme = signing.scheme();
     this.registry = registry;
     this.governance = governance;
     this.position = position;
+    this.contactRules = new ContactRules(signing, registry.contacts, governance, this::requireBank);
   }
 
   void applyOperation(RegistryOperation operation) {
@@ -43,6 +47,7 @@ final class RegistryRules {
       case RegistryOperation.MoveBank(int bankId, int clusterId) ->
           moveBank(requireBank(bankId), clusterId);
       case RegistryOperation.SetDirectoryEntry entry -> setDirectoryEntry(entry);
+      case ContactOperation contactOperation -> contactRules.applyOperation(contactOperation);
       case RegistryOperation.LimitBank limit -> limitBank(limit);
       case RegistryOperation.AddBankKey(int bankId, PublicKey key) ->
           addBankKey(requireBank(bankId), key);

@@ -15,6 +15,7 @@ final class SnapshotSections {
   static final int RESERVATIONS = 2;
   static final int RESERVATION_COUNTS = 3;
   static final int DIRECTORY = 4;
+  static final int CONTACTS = 7;
 
   private static final int END = 0;
 

@@ -9,6 +9,7 @@ import io.kestrel.core.api.operator.OperatorReads;
 import io.kestrel.core.api.operator.RegistryReads;
 import io.kestrel.core.api.operator.RoleMoves;
 import io.kestrel.core.api.read.ConfigurationReads;
+import io.kestrel.core.api.read.ContactReads;
 import io.kestrel.core.api.read.DayReads;
 import io.kestrel.core.api.read.DirectoryReads;
 import io.kestrel.core.api.read.EntryReads;
@@ -47,6 +48,7 @@ record CallRouter(
     DayReads days,
     IdentityReads identities,
     DirectoryReads directoryReads,
+    ContactReads contacts,
     SettlementLookups settlements,
     TransferLookups transfers,
     ProgressReads progress,
@@ -103,6 +105,7 @@ record CallRouter(
       case SCAN_STATEMENT -> queueRead(session, call, statementScans::scanStatement);
       case GET_CLOSED_DAY -> queueRead(session, call, days::getClosedDay);
       case GET_DIRECTORY -> queueRead(session, call, directoryReads::getDirectory);
+      case GET_CONTACTS -> queueRead(session, call, contacts::getContacts);
       case GET_IDENTITY -> queueRead(session, call, identities::getIdentity);
       case FIND_SETTLEMENT -> queueRead(session, call, settlements::findSettlement);
       case SCAN_FEED -> queueRead(session, call, entries::scanFeed);

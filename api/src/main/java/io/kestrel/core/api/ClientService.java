@@ -12,6 +12,7 @@ import io.kestrel.core.api.operator.RegistryReads;
 import io.kestrel.core.api.operator.RoleMoves;
 import io.kestrel.core.api.read.BalanceIndexer;
 import io.kestrel.core.api.read.ConfigurationReads;
+import io.kestrel.core.api.read.ContactReads;
 import io.kestrel.core.api.read.DayReads;
 import io.kestrel.core.api.read.DirectoryReads;
 import io.kestrel.core.api.read.EntryReads;
@@ -134,6 +135,7 @@ public final class ClientService implements SessionAcceptor, ExecutionToApi, Ord
             new DayReads(state, statements, steps),
             new IdentityReads(state, statements),
             new DirectoryReads(state, statements, steps),
+            new ContactReads(state, statements),
             new SettlementLookups(state, store, ids, statements, steps),
             new TransferLookups(state, ids, signer, steps),
             new ProgressReads(state, statements, steps),

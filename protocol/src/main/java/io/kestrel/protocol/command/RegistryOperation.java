@@ -10,7 +10,22 @@ import io.kestrel.protocol.transfer.CurrencyCodes;
 import java.util.List;
 
 /** A change of banks, accounts or auditors, which the network's operators sign. */
-public sealed interface RegistryOperation extends Operation {
+public sealed interface RegistryOperation extends Operation
+    permits ContactOperation,
+        RegistryOperation.AdmitBank,
+        RegistryOperation.SuspendBank,
+        RegistryOperation.MoveBank,
+        RegistryOperation.SetDirectoryEntry,
+        RegistryOperation.ResumeBank,
+        RegistryOperation.ResumeRecoveredBanks,
+        RegistryOperation.LimitBank,
+        RegistryOperation.AddBankKey,
+        RegistryOperation.RevokeBankKey,
+        RegistryOperation.OpenAccounts,
+        RegistryOperation.SetCreditLimit,
+        RegistryOperation.SetAccountState,
+        RegistryOperation.AddAuditor,
+        RegistryOperation.RemoveAuditor {
 
   @Override
   default boolean isAllowedIn(Scope scope) {

@@ -46,6 +46,11 @@ public enum Domain {
   RECOVERY(0x70),
   RECOVERED_STATE(0x71),
   DIRECTORY_PAGE(0x72),
+  CONTACT_PAGE(0x73),
+  ENCRYPTION_KEY(0x74),
+  MAILBOX_LOGIN(0x75),
+  BANK_MESSAGE(0x76),
+  MESSAGE_KEY(0x77),
   TLS_BINDING(0x21);
 
   private final byte tag;

@@ -21,6 +21,7 @@ import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.ProvenRange;
 import io.kestrel.protocol.receipt.SettlementQuery;
+import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.Group;
 import io.kestrel.protocol.transfer.Transfer;
 import java.nio.ByteBuffer;
@@ -32,9 +33,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -115,7 +118,8 @@ final class ApiFieldFuzzTest extends ApiScenario {
     simulation.getBanks().stopTraffic();
     simulation.runFor(Duration.ofSeconds(20));
 
-    bankIdBySession.forEach(this::assertOwnEntries);
+    bankIdBySession.forEach(
+        (session, bankId) -> assertOwnEntries(session, bankId, callsBySession.get(session)));
     return callsBySession.entrySet().stream()
         .flatMap(session -> assertAnswers(session.getKey(), session.getValue()).stream())
         .toList();
@@ -232,17 +236,34 @@ final class ApiFieldFuzzTest extends ApiScenario {
     return fieldName.equals("min_epoch") ? random.nextInt(20) / 19 : random.nextInt(4);
   }
 
-  private void assertOwnEntries(FrameClient session, int bankId) {
-    assertThat(session.listFrames(_ -> true))
-        .as("kestrel.seed=%d bankId=%d", SEED, bankId)
-        .flatMap(
-            frame ->
-                List.of(
-                    frame.getEntries(), frame.getFeed(), frame.getTransferStatuses().getRecorded()))
-        .flatMap(ProvenEntries::getRangesList)
-        .flatMap(range -> FrameBytes.decode(range.getRange(), ProvenRange::decode).entries())
-        .map(Entry::fromBytes)
-        .allMatch(entry -> !(entry instanceof TransferEntry transfer) || isParty(transfer, bankId));
+  private void assertOwnEntries(FrameClient session, int bankId, List<ClientFrame> calls) {
+    Set<Long> settlementCallIds =
+        calls.stream()
+            .filter(ClientFrame::hasFindSettlement)
+            .map(ClientFrame::getCallId)
+            .collect(Collectors.toSet());
+    for (ServerFrame frame : session.listFrames(_ -> true)) {
+      boolean isSettlement = settlementCallIds.contains(frame.getCallId());
+      assertThat(
+              List.of(
+                  frame.getEntries(), frame.getFeed(), frame.getTransferStatuses().getRecorded()))
+          .as("kestrel.seed=%d bankId=%d", SEED, bankId)
+          .flatMap(ProvenEntries::getRangesList)
+          .flatMap(range -> FrameBytes.decode(range.getRange(), ProvenRange::decode).entries())
+          .map(Entry::fromBytes)
+          .allMatch(
+              entry ->
+                  !(entry instanceof TransferEntry transfer)
+                      || isParty(transfer, bankId)
+                      || (isSettlement && isReturnTo(transfer, bankId)));
+    }
+  }
+
+  /** The last return proves the returned total to the original's payer, also if it has failed. */
+  private boolean isReturnTo(TransferEntry entry, int bankId) {
+    return entry.transfer().action() instanceof Action.Return
+        && simulation.getNewestLedger().findAccount(entry.transfer().payeeAccount()).bankId()
+            == bankId;
   }
 
   /** Decides by the accounts' owners, and not by the links from which a replica decides. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.client.AccountStatement;
 import io.kestrel.client.BankClient;
+import io.kestrel.client.Contacts;
 import io.kestrel.client.Feed;
 import io.kestrel.client.GroupProposal;
 import io.kestrel.client.KestrelException;
@@ -84,6 +85,7 @@ class CallLifecycleTest {
     GET_CHECKPOINT,
     GET_CLOSED_DAY,
     GET_CONFIGURATION_PROOFS,
+    GET_CONTACTS,
     GET_DAY_STATEMENT,
     GET_DIRECTORY,
     GET_DRAINED_LEDGER_HEAD,
@@ -230,6 +232,7 @@ class CallLifecycleTest {
       case GET_CONFIGURATION_PROOFS ->
           bank.getConfigurationProofs(simulation.getNewestLedger().getConfiguration(HOME_ID), 0);
       case GET_DAY_STATEMENT -> bank.getDayStatement(ACCOUNT, date, 0, 1);
+      case GET_CONTACTS -> bank.getContacts(Contacts.EMPTY);
       case GET_DIRECTORY -> bank.getDirectory();
       case GET_DRAINED_LEDGER_HEAD -> bank.getDrainedLedgerHead();
       case REFRESH_LEDGER -> bank.refreshLedger();

@@ -26,9 +26,10 @@ public sealed interface Credential {
       case ROLE_BANK -> new BankCredential(call.getBankId(), call.getKeyId());
       case ROLE_AUDITOR -> new AuditorCredential(parseKey(call));
       case ROLE_OPERATOR -> new OperatorCredential(parseKey(call));
+      case ROLE_MAILBOX -> new MailboxCredential(parseKey(call));
       case ROLE_UNSPECIFIED, UNRECOGNIZED ->
           throw new CallException(
-              ErrorCode.MALFORMED, "role=%d, expected 1 to 3".formatted(call.getRoleValue()));
+              ErrorCode.MALFORMED, "role=%d, expected 1 to 4".formatted(call.getRoleValue()));
     };
   }
 
@@ -77,6 +78,22 @@ public sealed interface Credential {
     @Override
     public PublicKey requireKey(ApiView view) {
       return requireListed(view.auditors().contains(key), this, key);
+    }
+  }
+
+  record MailboxCredential(PublicKey key) implements Credential {
+    @Override
+    public String getPrincipalName() {
+      return "mailboxKey=" + key;
+    }
+
+    @Override
+    public PublicKey requireKey(ApiView view) {
+      return requireListed(
+          view.ledger().getContactTable().listMailboxes().stream()
+              .anyMatch(mailbox -> mailbox.identityKey().equals(key)),
+          this,
+          key);
     }
   }
 

@@ -32,6 +32,7 @@ public record Permissions(
         case Credential.BankCredential key -> banks.put(key.bankId(), principal);
         case Credential.AuditorCredential _ -> auditor = principal;
         case Credential.OperatorCredential _ -> operator = principal;
+        case Credential.MailboxCredential _ -> {}
       }
     }
     return new Permissions(List.copyOf(credentials.values()), banks, auditor, operator);
