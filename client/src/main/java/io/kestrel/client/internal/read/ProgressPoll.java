@@ -96,6 +96,8 @@ final class ProgressPoll {
 
   /** Sends the calls that are due, and repeats those that have failed. */
   void sendCalls() {
+    // A quorum of correct voters may include one that is not connected yet.
+    session.cancelDialDelays();
     voters.forEach(voter -> voter.hasFailed = false);
     advancePoll();
   }

@@ -43,6 +43,9 @@ public final class ClusterSession {
 
   private static final int LATENCY_WINDOW_TICK_COUNT = 10;
 
+  /** The push interval is about 1 ms per session, so a voter gets about 130 handshakes a second. */
+  private static final int DIAL_WINDOW_PER_EXCESS_TICK = 8;
+
   private final SessionEnvironment environment;
   private final TrustedState trustedState;
   private final Map<ReplicaLink, Long> unprovableSizesByLink = new HashMap<>();
@@ -281,7 +284,8 @@ public final class ClusterSession {
   }
 
   void onTick() {
-    links.forEach(ReplicaLink::onTick);
+    int dialWindowTickCount = computeDialWindowTickCount();
+    links.forEach(link -> link.onTick(dialWindowTickCount));
     selector.updateExtraDelay();
     selector.replaceUnavailableVoters();
     updateLinks();
@@ -297,6 +301,28 @@ public final class ClusterSession {
     if (++tickCount % LATENCY_WINDOW_TICK_COUNT == 0) {
       selector.finishLatencyWindow();
     }
+  }
+
+  /**
+   * Returns the time over which the banks of a large region spread their connections to a voter
+   * that has joined or restarted (journal/cost-per-session.md). It is 0 unless a quorum of the
+   * other voters serves this connection. Operators and auditors are few, and never wait.
+   */
+  private int computeDialWindowTickCount() {
+    if (links.stream().allMatch(ReplicaLink::hasStream)
+        || !isConfirmed()
+        || links.stream().filter(link -> link.isResponsive() && link.acceptsWrites()).count()
+            < linkedConfiguration.getQuorumSize()
+        || environment.principals().stream()
+            .anyMatch(principal -> principal.findBankId().isEmpty())) {
+      return 0;
+    }
+    return DIAL_WINDOW_PER_EXCESS_TICK * (int) computeLowerBound(ReplicaLink::countExcessTicks);
+  }
+
+  /** Connects to the remaining voters, for a call that the connected ones may not decide. */
+  public void cancelDialDelays() {
+    links.forEach(ReplicaLink::cancelDialDelay);
   }
 
   private List<ReplicaLink> listLinksAhead() {
@@ -325,9 +351,13 @@ public final class ClusterSession {
   }
 
   private void linkVoters() {
-    List<ReplicaLink> removedLinks = new ArrayList<>(links);
-    links = linkedConfiguration.voters().stream().map(this::getOrOpenLink).toList();
+    List<ReplicaLink> previousLinks = links;
+    links = linkedConfiguration.voters().stream().map(this::getOrCreateLink).toList();
     selector.setVoters(links, linkedConfiguration);
+    if (computeDialWindowTickCount() == 0) {
+      links.stream().filter(link -> !previousLinks.contains(link)).forEach(ReplicaLink::connect);
+    }
+    List<ReplicaLink> removedLinks = new ArrayList<>(previousLinks);
     removedLinks.removeAll(links);
     for (ReplicaLink link : removedLinks) {
       link.disconnect(
@@ -335,7 +365,7 @@ public final class ClusterSession {
     }
   }
 
-  private ReplicaLink getOrOpenLink(Voter voter) {
+  private ReplicaLink getOrCreateLink(Voter voter) {
     String address = voter.member().apiAddress();
     for (ReplicaLink link : links) {
       if (voter.getIdentityKey().equals(link.getIdentityKey())
@@ -343,9 +373,7 @@ public final class ClusterSession {
         return link;
       }
     }
-    ReplicaLink link = new ReplicaLink(environment, address, voter.getIdentityKey(), new Pushes());
-    link.connect();
-    return link;
+    return new ReplicaLink(environment, address, voter.getIdentityKey(), new Pushes());
   }
 
   void close(Failure reason) {

@@ -73,6 +73,7 @@ public final class ReplicaLink implements FrameListener {
   private static final int DISCONNECT_TICK_COUNT = 80;
   private static final int MAX_RECONNECT_TICK_COUNT = 10;
   private static final int AUTHENTICATE_TICK_COUNT = 20;
+  private static final double NOT_DRAWN = -1;
 
   private static final CallListener IGNORING_LISTENER =
       new CallListener() {
@@ -102,6 +103,9 @@ public final class ReplicaLink implements FrameListener {
   private int anonymousTickCount;
   private int feedSilentTickCount = UNRESPONSIVE_TICK_COUNT;
   private int reconnectTickCount;
+
+  /** Where in the session's dial window the next connection starts, from 0 to 1. */
+  private double dialFraction = NOT_DRAWN;
 
   ReplicaLink(
       SessionEnvironment environment,
@@ -200,7 +204,12 @@ public final class ReplicaLink implements FrameListener {
     return authenticator != null && authenticator.hasAcceptedPrincipal();
   }
 
-  boolean isDraining() {
+  /** Returns whether the link has a stream, which may still be in its handshake. */
+  boolean hasStream() {
+    return stream != null;
+  }
+
+  public boolean isDraining() {
     return state != null && state.getDraining();
   }
 
@@ -224,7 +233,8 @@ public final class ReplicaLink implements FrameListener {
    * connection.
    */
   public @Nullable Failure findWriteProblem() {
-    if (state == null && (lastDisconnect != null || silentTickCount < CONNECT_TICK_COUNT)) {
+    if (state == null
+        && (lastDisconnect != null || stream == null || silentTickCount < CONNECT_TICK_COUNT)) {
       return lastDisconnect;
     }
     if (state == null || getState() == null) {
@@ -235,14 +245,32 @@ public final class ReplicaLink implements FrameListener {
 
   void connect() {
     silentTickCount = 0;
+    dialFraction = NOT_DRAWN;
     stream = environment.transport().connect(address, identityKey, this);
   }
 
-  void onTick() {
+  /** Starts the next connection at the beginning of the dial window. */
+  void cancelDialDelay() {
+    if (stream == null) {
+      dialFraction = 0;
+    }
+  }
+
+  private boolean isDialDue(int dialWindowTickCount) {
+    if (dialWindowTickCount > 0 && dialFraction == NOT_DRAWN) {
+      dialFraction = environment.random().nextDouble();
+    }
+    return silentTickCount >= reconnectTickCount + (int) (dialFraction * dialWindowTickCount);
+  }
+
+  /** A new connection starts at a random one of the next {@code dialWindowTickCount} ticks. */
+  void onTick(int dialWindowTickCount) {
     silentTickCount++;
     feedSilentTickCount = Math.min(feedSilentTickCount + 1, UNRESPONSIVE_TICK_COUNT);
-    if (stream == null && silentTickCount >= reconnectTickCount) {
-      connect();
+    if (stream == null) {
+      if (isDialDue(dialWindowTickCount)) {
+        connect();
+      }
     } else if (silentTickCount >= DISCONNECT_TICK_COUNT) {
       onClosed("it has sent nothing for " + silentTickCount * Router.TICK_MILLIS + " ms");
     } else if (authenticator != null && !authenticator.hasAcceptedPrincipal()) {
@@ -362,14 +390,18 @@ public final class ReplicaLink implements FrameListener {
   private void acceptState(ReplicaState pushed) {
     state = pushed;
     stateArrivalNanos = environment.getNowNanos();
-    int intervalMillis = Math.min(pushed.getPushIntervalMillis(), MAX_PUSH_INTERVAL_MILLIS);
-    int excessMillis =
-        Math.max(intervalMillis, MIN_PUSH_INTERVAL_MILLIS) - MIN_PUSH_INTERVAL_MILLIS;
-    excessTickCount =
-        (int) ((excessMillis + Router.TICK_MILLIS - 1) / Router.TICK_MILLIS) + getExtraTickCount();
+    excessTickCount = countExcessTicks(pushed) + getExtraTickCount();
     silentTickCount = -excessTickCount;
     reconnectTickCount = 0;
     pushHandler.onState(this);
+  }
+
+  /** Returns by how much the announced interval exceeds that of a replica with few sessions. */
+  static int countExcessTicks(ReplicaState state) {
+    int intervalMillis = Math.min(state.getPushIntervalMillis(), MAX_PUSH_INTERVAL_MILLIS);
+    int excessMillis =
+        Math.max(intervalMillis, MIN_PUSH_INTERVAL_MILLIS) - MIN_PUSH_INTERVAL_MILLIS;
+    return (int) ((excessMillis + Router.TICK_MILLIS - 1) / Router.TICK_MILLIS);
   }
 
   private void dispatchEntries(ProvenEntries entries) {

@@ -52,7 +52,7 @@ final class SeedLinks implements ReplicaLink.PushHandler {
     if (++openTickCount % EXTRA_LINK_TICK_COUNT == 0) {
       addresses.stream().distinct().forEach(this::addLinkIfPending);
     }
-    links.forEach(ReplicaLink::onTick);
+    links.forEach(link -> link.onTick(/* dialWindowTickCount= */ 0));
   }
 
   /**

@@ -152,6 +152,9 @@ public final class VoterPoll {
 
   private void complete(boolean isDecided) {
     closeAttempts();
+    if (!isDecided) {
+      session.cancelDialDelays();
+    }
     result.complete(isDecided);
   }
 
