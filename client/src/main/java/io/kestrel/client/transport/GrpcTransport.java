@@ -1,5 +1,7 @@
 package io.kestrel.client.transport;
 
+import io.kestrel.protocol.grpc.EmptyFlushFilter;
+import io.netty.channel.Channel;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
@@ -113,7 +115,7 @@ public final class GrpcTransport implements FrameTransport, AutoCloseable {
         builder
             .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, connectTimeoutMillis)
             .eventLoopGroup(eventLoopGroup)
-            .channelType(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+            .channelFactory(GrpcTransport::createChannel)
             .sslContext(getSslContext(identityKey))
             // The identity key authenticates the replica, and gRPC rejects some valid host names.
             .overrideAuthority("kestrel")
@@ -125,6 +127,12 @@ public final class GrpcTransport implements FrameTransport, AutoCloseable {
             .flowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
             .build();
     return GrpcStream.open(channel, eventLoop, signing, listener);
+  }
+
+  private static Channel createChannel() {
+    Channel channel = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+    EmptyFlushFilter.installAboveTls(channel.pipeline());
+    return channel;
   }
 
   private SslContext getSslContext(@Nullable PublicKey identityKey) {

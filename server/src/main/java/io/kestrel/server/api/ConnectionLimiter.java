@@ -1,5 +1,6 @@
 package io.kestrel.server.api;
 
+import io.kestrel.protocol.grpc.EmptyFlushFilter;
 import io.grpc.Attributes;
 import io.grpc.Grpc;
 import io.kestrel.core.api.session.HolderTable;
@@ -150,7 +151,7 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     private final List<String> holderNames = new ArrayList<>(1);
 
     private volatile boolean isEvicted;
-    private boolean hasPlaintextHandlers;
+    private boolean hasInputMeter;
 
     private Connection(Channel channel) {
       this.channel = channel;
@@ -159,6 +160,7 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     private void register() {
       Addresses addresses = new Addresses(channel.localAddress(), channel.remoteAddress());
       channel.config().setAllocator(new MeteredAllocator(pool, this::addBufferBytes));
+      EmptyFlushFilter.installAboveTls(channel.pipeline());
       channel.pipeline().addFirst(this);
       connections.put(addresses, this);
       synchronized (holders) {
@@ -242,13 +244,12 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
       queueTask(() -> channel.unsafe().close(channel.voidPromise()));
     }
 
-    /** Inserts the handlers between TLS and HTTP/2, unless they are there. */
-    private void addPlaintextHandlers(ChannelPipeline pipeline) {
-      if (!hasPlaintextHandlers) {
-        hasPlaintextHandlers = true;
+    /** Inserts the meter between TLS and HTTP/2, unless it is there. */
+    private void addInputMeter(ChannelPipeline pipeline) {
+      if (!hasInputMeter) {
+        hasInputMeter = true;
         String tlsName = pipeline.context(SslHandler.class).name();
         pipeline.addAfter(tlsName, null, inputMeter);
-        pipeline.addAfter(tlsName, null, new EmptyFlushFilter());
       }
     }
 
@@ -258,7 +259,7 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
       if (isEvicted) {
         ReferenceCountUtil.release(buffer);
       } else {
-        addPlaintextHandlers(context.pipeline());
+        addInputMeter(context.pipeline());
         context.fireChannelRead(buffer);
       }
     }

@@ -1,4 +1,4 @@
-package io.kestrel.server.api;
+package io.kestrel.protocol.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +11,7 @@ class EmptyFlushFilterTest {
   private int flushCount;
 
   @Test
+  @SuppressWarnings("FutureReturnValueIgnored")
   void passesTheFirstFlushAndOneAfterEachWrite() {
     ChannelOutboundHandlerAdapter counter =
         new ChannelOutboundHandlerAdapter() {
@@ -25,7 +26,7 @@ class EmptyFlushFilterTest {
     channel.flush().flush();
     assertThat(flushCount).isEqualTo(1);
 
-    var _ = channel.write("frame");
+    channel.write("frame");
     channel.flush().flush();
     assertThat(flushCount).isEqualTo(2);
     assertThat(channel.outboundMessages()).containsExactly("frame");
