@@ -1,5 +1,7 @@
 package io.kestrel.client.internal.session;
 
+import java.util.Iterator;
+import java.util.concurrent.TimeUnit;
 import com.google.protobuf.ByteString;
 import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.api.CallRange;
@@ -22,12 +24,18 @@ public final class CheckpointVerifier {
   /** A few seconds of checkpoints at the highest rate of cuts. */
   private static final int MAX_CACHED_COUNT = 256;
 
-  private final SigningContext signing;
-  private final TrustedState trustedState;
-  private final Map<Checkpoint, Certified<Checkpoint>> verified = new LinkedHashMap<>();
+  // A connection with few transfers would otherwise hold minutes of checkpoints, 800 bytes each.
+  private static final int MIN_CACHED_COUNT = 8;
+  private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  CheckpointVerifier(SigningContext signing, TrustedState trustedState) {
-    this.signing = signing;
+  private record CachedCheckpoint(Certified<Checkpoint> certified, long verifiedNanos) {}
+
+  private final SessionEnvironment environment;
+  private final TrustedState trustedState;
+  private final Map<Checkpoint, CachedCheckpoint> verified = new LinkedHashMap<>();
+
+  CheckpointVerifier(SessionEnvironment environment, TrustedState trustedState) {
+    this.environment = environment;
     this.trustedState = trustedState;
   }
 
@@ -56,7 +64,8 @@ public final class CheckpointVerifier {
   }
 
   @Nullable Certified<Checkpoint> findVerified(Checkpoint checkpoint) {
-    return verified.get(checkpoint);
+    CachedCheckpoint cached = verified.get(checkpoint);
+    return cached == null ? null : cached.certified();
   }
 
   /**
@@ -66,17 +75,25 @@ public final class CheckpointVerifier {
    */
   Certified<Checkpoint> verify(ByteString bytes, Configuration configuration) {
     Certified<Checkpoint> received = FrameBytes.decode(bytes, Checkpoint::decodeCertified);
-    Certified<Checkpoint> known = verified.get(received.statement());
+    Certified<Checkpoint> known = findVerified(received.statement());
     if (known != null) {
       return known;
     }
     requireEpoch(received.statement(), configuration);
-    received.verify(signing, configuration);
-    if (verified.size() == MAX_CACHED_COUNT) {
-      verified.remove(verified.keySet().iterator().next());
-    }
-    verified.put(received.statement(), received);
+    received.verify(environment.signing(), configuration);
+    addToCache(received);
     trustedState.advanceVerifiedHead(received.statement().getTreeHead());
     return received;
+  }
+
+  private void addToCache(Certified<Checkpoint> checkpoint) {
+    long nowNanos = environment.getNowNanos();
+    verified.put(checkpoint.statement(), new CachedCheckpoint(checkpoint, nowNanos));
+    Iterator<CachedCheckpoint> oldestFirst = verified.values().iterator();
+    while (verified.size() > MIN_CACHED_COUNT
+        && (nowNanos - oldestFirst.next().verifiedNanos() > RETENTION_NANOS
+            || verified.size() > MAX_CACHED_COUNT)) {
+      oldestFirst.remove();
+    }
   }
 }

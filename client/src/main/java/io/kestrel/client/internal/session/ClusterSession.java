@@ -84,7 +84,7 @@ public final class ClusterSession {
     this.clusterId = clusterId;
     this.changeListener = changeListener;
     this.selector = new ReplicaSelector(environment.scheduler(), environment.random());
-    this.checkpointVerifier = new CheckpointVerifier(environment.signing(), trustedState);
+    this.checkpointVerifier = new CheckpointVerifier(environment, trustedState);
     this.confirmer = new ConfigurationConfirmer(environment, this);
     this.linkedConfiguration = trustedState.getConfiguration(clusterId);
     linkVoters();
