@@ -1,5 +1,6 @@
 package io.kestrel.client.internal;
 
+import io.kestrel.client.internal.callback.Callbacks;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -197,9 +198,11 @@ public final class ConnectionCore {
         () -> {
           router.addChangeListener(submitter::flushBlockedBanks);
           router.start();
-          scheduler.schedulePeriodically(Router.TICK_NANOS, submitter::onTick);
-          scheduler.schedulePeriodically(Router.TICK_NANOS, reads::onTick);
-          scheduler.schedulePeriodically(Router.TICK_NANOS, submittingCalls::onTick);
+          // One timer, since a wake-up costs more than an idle connection's tasks.
+          List<Runnable> tickTasks =
+              List.of(router::onTick, submitter::onTick, reads::onTick, submittingCalls::onTick);
+          scheduler.schedulePeriodically(
+              Router.TICK_NANOS, () -> Callbacks.runForEach(tickTasks, Runnable::run));
         });
   }
 

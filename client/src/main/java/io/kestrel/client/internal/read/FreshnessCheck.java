@@ -99,10 +99,6 @@ public final class FreshnessCheck {
     if (isLoadingState) {
       waitingReaders.removeIf(reader -> reader.callContext().isFinished());
     }
-    ClusterSession session = router.findReadSession();
-    if (session != null) {
-      ledgerAge.recordClaims(session);
-    }
   }
 
   /** Completes once {@link TrustedState#getVerifiedSize} has reached the returned checkpoint. */
@@ -264,7 +260,6 @@ public final class FreshnessCheck {
       } else if (!isPollingPrefix) {
         closePoll();
         isPollingPrefix = true;
-        ledgerAge.recordClaims(session);
         new LongestPrefixPoll(session, basis)
             .start(scheduler, callContext)
             .whenComplete(

@@ -64,6 +64,10 @@ public final class ClusterSession {
   private List<ReplicaLink> links = List.of();
   private @Nullable Failure setupFailure;
   private long reachedChainTimeMillis;
+
+  /** No voter's state has a later epoch. It spares most ticks a pass over the states. */
+  private long claimedEpoch;
+
   private int tickCount;
   private int outageTickCount;
   private boolean wasWritable;
@@ -289,8 +293,13 @@ public final class ClusterSession {
     selector.updateExtraDelay();
     selector.replaceUnavailableVoters();
     updateLinks();
-    follower.fetchProofs(clusterId, this::listLinksAhead);
-    links.forEach(confirmer::requestConfirmation);
+    if (claimedEpoch > getConfiguration().epoch()) {
+      claimedEpoch = listLinksAhead().isEmpty() ? 0 : claimedEpoch;
+      follower.fetchProofs(clusterId, this::listLinksAhead);
+    }
+    if (!isConfirmed()) {
+      links.forEach(confirmer::requestConfirmation);
+    }
     boolean isWritable = isWritable();
     wasWritable |= isWritable;
     boolean isInOutage =
@@ -384,6 +393,7 @@ public final class ClusterSession {
   private final class Pushes implements ReplicaLink.PushHandler {
     @Override
     public void onState(ReplicaLink link) {
+      claimedEpoch = Math.max(claimedEpoch, requireNonNull(link.getState()).getEpoch());
       updateChainTime();
       confirmer.requestConfirmation(link);
       reportChange();

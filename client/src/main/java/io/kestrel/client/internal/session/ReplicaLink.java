@@ -1,5 +1,7 @@
 package io.kestrel.client.internal.session;
 
+import java.util.Objects;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -95,6 +97,11 @@ public final class ReplicaLink implements FrameListener {
   private @Nullable FrameStream stream;
   private @Nullable LinkAuthenticator authenticator;
   private @Nullable ReplicaState state;
+  private @Nullable ReplicaState firstState;
+
+  /** The state with the latest executed time. It stays true when the replica fails. */
+  private @Nullable ReplicaState mostAdvancedState;
+
   private @Nullable Failure lastDisconnect;
   private long stateArrivalNanos;
   private int silentTickCount;
@@ -147,6 +154,19 @@ public final class ReplicaLink implements FrameListener {
   /** Returns the state that the replica claims, or null if it is disconnected or silent. */
   public @Nullable ReplicaState getState() {
     return silentTickCount < STALE_STATE_TICK_COUNT ? state : null;
+  }
+
+  /**
+   * Returns the latest time at which the replica claims to have had at most {@code ledgerSize}
+   * entries, or 0. Its first claim counts too, since later ones may be of a longer ledger.
+   */
+  public long findClaimedMillis(long ledgerSize) {
+    return Stream.of(firstState, mostAdvancedState, getState())
+        .filter(Objects::nonNull)
+        .filter(claim -> claim.getLedgerSize() <= ledgerSize)
+        .mapToLong(ReplicaState::getExecutedTimeMillis)
+        .max()
+        .orElse(0);
   }
 
   /** Returns whether the replica is connected and has missed at most one push. */
@@ -389,6 +409,11 @@ public final class ReplicaLink implements FrameListener {
 
   private void acceptState(ReplicaState pushed) {
     state = pushed;
+    firstState = firstState != null ? firstState : pushed;
+    if (mostAdvancedState == null
+        || pushed.getExecutedTimeMillis() > mostAdvancedState.getExecutedTimeMillis()) {
+      mostAdvancedState = pushed;
+    }
     stateArrivalNanos = environment.getNowNanos();
     excessTickCount = countExcessTicks(pushed) + getExtraTickCount();
     silentTickCount = -excessTickCount;

@@ -1,5 +1,6 @@
 package io.kestrel.client.internal.session;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.state.ClusterRecord;
@@ -125,7 +126,6 @@ public final class Router {
   public void start() {
     updateHome();
     lastTickMillis = environment.scheduler().getWallClockMillis();
-    environment.scheduler().schedulePeriodically(TICK_NANOS, this::onTick);
   }
 
   /** Registers a listener that runs whenever a session may have become usable. */
@@ -363,7 +363,8 @@ public final class Router {
     configurationFollower.fetchProofs(clusterId, () -> listProofSources(clusterId));
   }
 
-  private void onTick() {
+  /** Runs every {@link #TICK_NANOS}. */
+  public void onTick() {
     tick++;
     environment.retryBudget().onTick();
     long nowMillis = environment.scheduler().getWallClockMillis();
@@ -573,14 +574,18 @@ public final class Router {
   }
 
   private List<ClusterSession> listSessions() {
-    return Stream.of(
-            Stream.ofNullable(home),
-            Stream.ofNullable(fallback),
-            regionSearch.getSessions().stream(),
-            remoteSessions.values().stream())
-        .flatMap(sessions -> sessions)
-        .distinct()
-        .toList();
+    List<ClusterSession> sessions = new ArrayList<>(2);
+    Consumer<@Nullable ClusterSession> addDistinct =
+        session -> {
+          if (session != null && !sessions.contains(session)) {
+            sessions.add(session);
+          }
+        };
+    addDistinct.accept(home);
+    addDistinct.accept(fallback);
+    regionSearch.getSessions().forEach(addDistinct);
+    remoteSessions.values().forEach(addDistinct);
+    return sessions;
   }
 
   private ClusterSession openSession(int clusterId) {
