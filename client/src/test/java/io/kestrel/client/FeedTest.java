@@ -1,5 +1,6 @@
 package io.kestrel.client;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.internal.feed.FeedBuffer;
@@ -213,6 +214,72 @@ class FeedTest extends ScriptedTestBase {
 
     recordTransfers(1);
     assertDelivers(feed, 1, 2, Duration.ofMillis(1));
+  }
+
+  @Test
+  void probesEveryOtherSecondWhilePushesArrive() {
+    Feed feed = payee.openFeed(0);
+    scheduler.advance(Duration.ofMillis(300));
+    List<ClientFrame> calls = recordCalls();
+
+    for (int position = 0; position < 40; position++) {
+      recordTransfers(1);
+      assertDelivers(feed, position, position + 1, Duration.ofMillis(1));
+      scheduler.advance(Duration.ofMillis(500));
+    }
+
+    assertThat(calls).filteredOn(ClientFrame::hasGetLinkedEntries).hasSizeBetween(9, 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 400, 800, 1_200, 1_600})
+  void leavesVoterThatStopsPushingWithinThreeSecondsOfItsLastPush(int phaseMillis) {
+    Feed feed = payee.openFeed(0);
+    scheduler.advance(Duration.ofMillis(300 + phaseMillis));
+    ScriptedReplica voter = findPushingVoter(feed);
+
+    voter.filterOutput(frame -> frame.hasFeed() ? null : frame);
+    recordTransfers(1);
+    scheduler.advance(Duration.ofSeconds(3).plus(ROUND_TRIP));
+
+    recordTransfers(1);
+    scheduler.advance(ROUND_TRIP);
+    assertDelivers(feed, 1, 3, Duration.ofMillis(1));
+  }
+
+  @Test
+  void leavesDrainingVoterBeforeItStops() {
+    Feed feed = payee.openFeed(0);
+    scheduler.advance(Duration.ofMillis(300));
+    ScriptedReplica voter = findPushingVoter(feed);
+    voter.filterOutput(
+        frame ->
+            frame.hasState()
+                ? frame.toBuilder().setState(frame.getState().toBuilder().setDraining(true)).build()
+                : frame);
+    scheduler.advance(Duration.ofMillis(1_300));
+
+    voter.hang();
+    recordTransfers(1);
+
+    assertDelivers(feed, 1, 2, Duration.ofMillis(1));
+  }
+
+  /** Records the entry at position 0, and returns the voter that pushes it. */
+  private ScriptedReplica findPushingVoter(Feed feed) {
+    AtomicReference<ScriptedReplica> pushingVoter = new AtomicReference<>();
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      voter.filterOutput(
+          frame -> {
+            if (frame.hasFeed()) {
+              pushingVoter.set(voter);
+            }
+            return frame;
+          });
+    }
+    recordTransfers(1);
+    assertDelivers(feed, 0, 1, Duration.ofMillis(1));
+    return requireNonNull(pushingVoter.get());
   }
 
   @Test

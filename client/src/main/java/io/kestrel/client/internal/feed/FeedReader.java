@@ -45,7 +45,8 @@ import org.jspecify.annotations.Nullable;
 public final class FeedReader {
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final int MAX_BACKLOG_PROBE_COUNT = 8;
+  private static final long MAX_PROBE_INTERVAL_NANOS = 2 * PROBE_INTERVAL_NANOS;
+  private static final int MAX_BACKLOG_PROBE_COUNT = 7;
   private static final long END_CHECK_NANOS =
       FreshnessCheck.CONFIRMATION_TIMEOUT_NANOS + PROBE_INTERVAL_NANOS;
 
@@ -60,7 +61,12 @@ public final class FeedReader {
   private final FeedGapReader gapReader;
 
   private @Nullable Subscription subscription;
-  private int subscriptionCount;
+
+  /** The voter of the latest subscription, also after its end. */
+  private @Nullable ReplicaLink lastLink;
+
+  private int spreadOffset;
+  private long lastProbeNanos;
   private int probeCount;
   private CallContext probe;
   private long probedPosition = Entry.NO_POSITION;
@@ -256,12 +262,22 @@ public final class FeedReader {
             });
   }
 
-  /** Checks the subscription and starts a probe, now and then once per interval. */
+  /**
+   * Checks the subscription and starts a probe, now and then once per interval. A push restarts the
+   * interval, since it shows that the voter had not stopped.
+   */
   @SuppressWarnings("FutureReturnValueIgnored")
   public void startProbes() {
     if (isClosed) {
       return;
     }
+    long nowNanos = scheduler.getMonotonicNanos();
+    long delayNanos = subscription == null ? 0 : subscription.computeProbeDelayNanos(nowNanos);
+    if (delayNanos > 0) {
+      scheduler.schedule(delayNanos, this::startProbes);
+      return;
+    }
+    lastProbeNanos = nowNanos;
     scheduler.schedule(PROBE_INTERVAL_NANOS, this::startProbes);
     if (subscription != null && subscription.isBehind()) {
       subscription.getLink().penalize("it withholds the feed of bankId=" + bankId);
@@ -291,21 +307,29 @@ public final class FeedReader {
 
   private void ensureSubscription() {
     ClusterSession session = router.findReadSession();
-    if (subscription != null
-        && !(subscription.session.equals(session) && subscription.getLink().isResponsive())) {
+    if (subscription != null && !subscription.isUsable(session)) {
       unsubscribe();
     }
     if (isClosed || subscription != null || session == null || !session.isConfirmed()) {
       return;
     }
-    int spreadIndex = principal.get().getSpreadIndex() + subscriptionCount++;
-    ReplicaLink link = session.getSelector().selectForRead(spreadIndex, 0);
+    ReplicaLink link = selectLink(session);
+    if (link != null && link.equals(lastLink)) {
+      spreadOffset++;
+      link = selectLink(session);
+    }
     if (link != null) {
+      lastLink = link;
       subscription = new Subscription(session, link);
       subscription.start(
           principal.get(),
           ClientFrame.newBuilder().setSubscribe(Subscribe.newBuilder().setBankId(bankId)));
     }
+  }
+
+  /** Prefers the voter of the bank's requests, whose receipts then share packets with the feed. */
+  private @Nullable ReplicaLink selectLink(ClusterSession session) {
+    return session.getSelector().selectForRead(principal.get().getSpreadIndex() + spreadOffset, 0);
   }
 
   private void unsubscribe() {
@@ -340,6 +364,7 @@ public final class FeedReader {
 
     private int overdueCount;
     private long lastPushedPosition = Entry.NO_POSITION;
+    private long lastPushNanos;
     boolean hasSkippedEntry;
 
     Subscription(ClusterSession session, ReplicaLink link) {
@@ -347,7 +372,29 @@ public final class FeedReader {
       this.session = session;
     }
 
-    /** Called once per probe interval. */
+    /** A draining voter is left while it still pushes, unless its replacement drains too. */
+    boolean isUsable(@Nullable ClusterSession readSession) {
+      if (!session.equals(readSession) || !getLink().isResponsive()) {
+        return false;
+      }
+      ReplicaLink replacement = getLink().isDraining() ? selectLink(session) : null;
+      return replacement == null || replacement.isDraining();
+    }
+
+    /** Returns how long the next probe may wait; at most 0 if there is a reason for it now. */
+    long computeProbeDelayNanos(long nowNanos) {
+      if (lastPushedPosition == Entry.NO_POSITION
+          || hasSkippedEntry
+          || pushedPosition < probedPosition
+          || !isUsable(router.findReadSession())) {
+        return 0;
+      }
+      return Math.min(
+          PROBE_INTERVAL_NANOS - (nowNanos - lastPushNanos),
+          MAX_PROBE_INTERVAL_NANOS - (nowNanos - lastProbeNanos));
+    }
+
+    /** Called once per probe. */
     boolean isBehind() {
       if (pushedPosition >= duePosition) {
         duePosition = probedPosition;
@@ -363,6 +410,7 @@ public final class FeedReader {
 
     @Override
     public void onEntries(Receipt receipt) {
+      lastPushNanos = scheduler.getMonotonicNanos();
       for (EntryReceipt entry : EntryReceipt.listEntries(receipt)) {
         long previousPosition = list.getPreviousPosition(entry);
         hasSkippedEntry |=
