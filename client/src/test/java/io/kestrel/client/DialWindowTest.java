@@ -1,6 +1,5 @@
 package io.kestrel.client;
 
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.scripted.ScriptedReplica;
@@ -8,6 +7,7 @@ import io.kestrel.protocol.api.ServerFrame;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,5 @@
 package io.kestrel.client.internal;
 
-import io.kestrel.client.internal.callback.Callbacks;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +8,7 @@ import io.kestrel.client.ClientSettings;
 import io.kestrel.client.ClientStatistics;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.Signer;
+import io.kestrel.client.internal.callback.Callbacks;
 import io.kestrel.client.internal.lookup.TransferReads;
 import io.kestrel.client.internal.read.DirectoryReader;
 import io.kestrel.client.internal.read.FreshnessCheck;

@@ -1,16 +1,16 @@
 package io.kestrel.client.transport;
 
-import io.kestrel.protocol.grpc.EmptyFlushFilter;
-import io.netty.channel.Channel;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
+import io.kestrel.protocol.grpc.EmptyFlushFilter;
 import io.kestrel.protocol.grpc.SessionMethod;
 import io.kestrel.protocol.membership.HostPort;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.tls.IdentityTrustManager;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;

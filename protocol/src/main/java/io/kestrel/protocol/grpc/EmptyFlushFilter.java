@@ -1,11 +1,11 @@
 package io.kestrel.protocol.grpc;
 
-import io.netty.channel.ChannelPipeline;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ChannelPromise;
+import io.netty.handler.ssl.SslHandler;
 
 /**
  * Drops each flush that follows no write. HTTP/2 flushes after every read, and TLS would allocate a

@@ -1,10 +1,10 @@
 package io.kestrel.server.api;
 
-import io.kestrel.protocol.grpc.EmptyFlushFilter;
 import io.grpc.Attributes;
 import io.grpc.Grpc;
 import io.kestrel.core.api.session.HolderTable;
 import io.kestrel.core.runtime.MemoryBudget;
+import io.kestrel.protocol.grpc.EmptyFlushFilter;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.support.OpenFileLimit;
 import io.netty.buffer.PooledByteBufAllocator;

@@ -55,7 +55,8 @@ public final class ProofQueue {
 
   /** Chooses the thread of a step, and delivers its result on the API's thread. */
   public interface Prover {
-    void runStep(boolean isRecent, Supplier<WorkerQueue.Result> work);
+    /** Proves up to {@code entryCount} entries, which are in memory if {@code isRecent}. */
+    void runStep(boolean isRecent, long entryCount, Supplier<WorkerQueue.Result> work);
   }
 
   private record PendingRange(long callId, long start, long end, long deadlineNanos) {}
@@ -130,15 +131,18 @@ public final class ProofQueue {
     long firstRecentPosition = store.getFirstRecentPosition();
     Deque<PendingRange> covered = new ArrayDeque<>();
     boolean recent = true;
+    long entryCount = 0;
     for (PendingRange range : ranges) {
       if (range.start() >= ledgerSize || covered.size() == MAX_STEP_RANGE_COUNT) {
         break;
       }
       covered.add(range);
+      entryCount += range.end() - range.start();
       recent &= range.start() >= firstRecentPosition;
     }
     prover.runStep(
         recent,
+        entryCount,
         () -> {
           List<ProvenPage> pages = provePages(checkpoint, new ArrayDeque<>(covered));
           return new WorkerQueue.Result(

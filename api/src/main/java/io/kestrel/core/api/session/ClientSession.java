@@ -20,6 +20,9 @@ import java.util.function.Function;
 public final class ClientSession {
   static final int MAX_UNAUTHENTICATED_TICKS = 240;
 
+  /** A small bank's entries of one cut. They then leave in one packet with its receipts. */
+  private static final int MAX_INLINE_FEED_ENTRY_COUNT = 8;
+
   public final Outbox outbox;
   public final SessionCredentials credentials;
   public final ReadQueue reads;
@@ -63,7 +66,7 @@ public final class ClientSession {
     // A client can ask for these any number of times, or delay its receipts until each needs a
     // block from the disk, so they take its holder's turns at a worker.
     ProofQueue.Prover chargedProver =
-        (_, work) -> {
+        (_, _, work) -> {
           Principal holder = credentials.findHolder();
           if (holder == null) {
             environment
@@ -73,19 +76,23 @@ public final class ClientSession {
             holder.pushes.addTask(outbox, work);
           }
         };
-    ProofQueue.Prover receiptProver =
-        (isRecent, work) -> {
-          // Recent entries are in memory, and a hand-off would cost more than their proofs.
-          if (isRecent) {
-            work.get().delivery().run();
-          } else {
-            chargedProver.runStep(false, work);
-          }
-        };
-    this.newReceipts = new ProofQueue(context, receiptFrame, receiptProver);
+    this.newReceipts =
+        new ProofQueue(context, receiptFrame, proveInline(Long.MAX_VALUE, chargedProver));
     this.earlierReceipts = new ProofQueue(context, receiptFrame, chargedProver);
     this.archivedReceipts = new ProofQueue(context, receiptFrame, chargedProver);
-    this.feed = new ProofQueue(context, feedFrame, chargedProver);
+    this.feed =
+        new ProofQueue(context, feedFrame, proveInline(MAX_INLINE_FEED_ENTRY_COUNT, chargedProver));
+  }
+
+  /** Recent entries are in memory, and a hand-off would cost more than a few of their proofs. */
+  private static ProofQueue.Prover proveInline(long maxEntryCount, ProofQueue.Prover fallback) {
+    return (isRecent, entryCount, work) -> {
+      if (isRecent && entryCount <= maxEntryCount) {
+        work.get().delivery().run();
+      } else {
+        fallback.runStep(isRecent, entryCount, work);
+      }
+    };
   }
 
   /** Queues the receipt of a retry, and returns false if its queue is full. */

@@ -1,14 +1,8 @@
 package io.kestrel.client.internal.read;
 
 import io.kestrel.client.internal.session.ClusterSession;
-import io.kestrel.client.internal.session.ReplicaLink;
-import io.kestrel.protocol.api.ReplicaState;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Stream;
 
 /** Tracks when the ledger of a connection's reads was last known to be the whole ledger. */
 final class LedgerAge {

@@ -1,12 +1,9 @@
 package io.kestrel.client.internal.session;
 
-import java.util.Iterator;
-import java.util.concurrent.TimeUnit;
 import com.google.protobuf.ByteString;
 import io.kestrel.client.state.TrustedState;
 import io.kestrel.protocol.api.CallRange;
 import io.kestrel.protocol.api.ErrorCode;
-import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.merkle.ParentHashCache;
 import io.kestrel.protocol.receipt.Certified;
@@ -15,8 +12,10 @@ import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.ProvenRange;
 import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.receipt.Statement;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies a cluster's checkpoints, each once however many replies carry it. */

@@ -1,6 +1,5 @@
 package io.kestrel.client.internal.session;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.state.ClusterRecord;
@@ -17,7 +16,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
