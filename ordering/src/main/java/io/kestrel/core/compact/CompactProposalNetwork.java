@@ -98,7 +98,7 @@ public final class CompactProposalNetwork implements Network {
     lastSentBundle = null;
     try {
       if (topic == Topic.REQUESTS) {
-        lastSentBundle = cache.addSentBundle(message);
+        lastSentBundle = cache.addSentBundle(message, scheduler.getMonotonicNanos());
       } else if (topic == Topic.AGREEMENT
           && ByteReader.decode(message, AgreementMessage::decode) instanceof Proposal proposal) {
         sentProposal = new SentProposal(message, proposal, cache);
@@ -141,7 +141,7 @@ public final class CompactProposalNetwork implements Network {
         if (topic == Topic.COMPACT_PROPOSALS && isLocalPeer(peer)) {
           onCompactMessage(peer, message);
         } else if (topic == Topic.REQUESTS && isLocalPeer(peer)) {
-          cache.addReceivedBundle(peer, message, this::isLocalPeer);
+          cache.addReceivedBundle(peer, message, this::isLocalPeer, scheduler.getMonotonicNanos());
           List.copyOf(incompleteBySender.keySet()).forEach(this::deliverIfComplete);
         }
       } catch (DecodeException _) {

@@ -12,38 +12,56 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The requests of recently sent and received bundles by digest, with the peers that hold each. A
  * request leaves with the proposal that names it; beyond its sender's limit, the oldest bundle
  * leaves.
+ *
+ * <p>No proposal names a retry of recorded transfers. Such a request would hold its bundle until
+ * the collector promotes it, so an old bundle is trimmed to copies of its remaining requests
+ * (journal/cost-per-session.md).
  */
 final class RequestCache {
   private static final int MAX_SIZE_BYTES = 4 << 20;
   private static final int MAX_BUNDLE_COUNT = 1_024;
+  static final long TRIM_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Map<Long, Entry> entriesByDigest = new HashMap<>();
   private final Map<PublicKey, SenderQueue> queuesBySender = new LinkedHashMap<>();
   private final SenderQueue sentQueue = new SenderQueue();
 
   private static final class SenderQueue {
-    final Deque<CachedBundle> bundles = new ArrayDeque<>();
+    final Deque<CachedBundle> trimmedBundles = new ArrayDeque<>();
+    final Deque<CachedBundle> wholeBundles = new ArrayDeque<>();
     int sizeBytes;
+
+    boolean exceedsLimit() {
+      return sizeBytes > MAX_SIZE_BYTES
+          || trimmedBundles.size() + wholeBundles.size() > MAX_BUNDLE_COUNT;
+    }
   }
 
-  /** A bundle is charged whole, because each of its requests is a view of its bytes. */
+  /**
+   * Until it is trimmed, a bundle is charged whole, because each of its requests is a view of its
+   * bytes.
+   */
   static final class CachedBundle {
     private final List<PublicKey> holders = new ArrayList<>();
-    private final long[] digests;
-    private final int sizeBytes;
+    private final long addedNanos;
+    private long[] digests;
+    private int sizeBytes;
     private final boolean spread;
 
     /** How many entries of the cache refer to this bundle. */
     private int entryCount;
 
-    private CachedBundle(RequestBundle bundle, int sizeBytes) {
+    private CachedBundle(RequestBundle bundle, int sizeBytes, long addedNanos) {
+      this.addedNanos = addedNanos;
       digests = new long[bundle.requests().size()];
       for (int index = 0; index < digests.length; index++) {
         digests[index] = computeDigest(bundle.requests().get(index));
@@ -64,28 +82,30 @@ final class RequestCache {
     return BigEndian.getLong(request.getBuffer(), request.getSignatureOffset());
   }
 
-  CachedBundle addSentBundle(byte[] message) {
-    return addBundle(sentQueue, message);
+  CachedBundle addSentBundle(byte[] message, long nowNanos) {
+    return addBundle(sentQueue, message, nowNanos);
   }
 
-  void addReceivedBundle(PublicKey sender, byte[] message, Predicate<PublicKey> isMember) {
+  void addReceivedBundle(
+      PublicKey sender, byte[] message, Predicate<PublicKey> isMember, long nowNanos) {
     if (!queuesBySender.containsKey(sender)) {
       queuesBySender.forEach(
           (peer, queue) -> {
             if (!isMember.test(peer)) {
-              queue.bundles.forEach(this::evictBundle);
+              queue.trimmedBundles.forEach(this::evictBundle);
+              queue.wholeBundles.forEach(this::evictBundle);
             }
           });
       queuesBySender.keySet().removeIf(isMember.negate());
     }
-    addBundle(queuesBySender.computeIfAbsent(sender, _ -> new SenderQueue()), message)
+    addBundle(queuesBySender.computeIfAbsent(sender, _ -> new SenderQueue()), message, nowNanos)
         .addHolder(sender);
   }
 
   /** The first request with a digest stays, so that a forged copy cannot displace it. */
-  private CachedBundle addBundle(SenderQueue queue, byte[] message) {
+  private CachedBundle addBundle(SenderQueue queue, byte[] message, long nowNanos) {
     RequestBundle bundle = ByteReader.decode(message, RequestBundle::decode);
-    CachedBundle cached = new CachedBundle(bundle, message.length);
+    CachedBundle cached = new CachedBundle(bundle, message.length, nowNanos);
     for (Request request : bundle.requests()) {
       Long digest = computeDigest(request);
       Entry entry = new Entry(request, cached);
@@ -98,16 +118,44 @@ final class RequestCache {
         cached.entryCount++;
       }
     }
-    queue.bundles.add(cached);
+    queue.wholeBundles.add(cached);
     queue.sizeBytes += cached.sizeBytes;
-    while (queue.sizeBytes > MAX_SIZE_BYTES
-        || queue.bundles.size() > MAX_BUNDLE_COUNT
-        || (!queue.bundles.isEmpty() && queue.bundles.getFirst().entryCount == 0)) {
-      CachedBundle oldest = queue.bundles.remove();
+    trimOldBundles(queue, nowNanos);
+    while (queue.exceedsLimit()) {
+      CachedBundle oldest =
+          (queue.trimmedBundles.isEmpty() ? queue.wholeBundles : queue.trimmedBundles).remove();
       queue.sizeBytes -= oldest.sizeBytes;
       evictBundle(oldest);
     }
     return cached;
+  }
+
+  private void trimOldBundles(SenderQueue queue, long nowNanos) {
+    for (CachedBundle oldest = queue.wholeBundles.peek();
+        oldest != null
+            && (oldest.entryCount == 0 || nowNanos - oldest.addedNanos >= TRIM_AGE_NANOS);
+        oldest = queue.wholeBundles.peek()) {
+      queue.sizeBytes -= queue.wholeBundles.remove().sizeBytes;
+      if (oldest.entryCount > 0) {
+        trimBundle(oldest);
+        queue.trimmedBundles.add(oldest);
+        queue.sizeBytes += oldest.sizeBytes;
+      }
+    }
+  }
+
+  private void trimBundle(CachedBundle bundle) {
+    LongStream.Builder remainingDigests = LongStream.builder();
+    bundle.sizeBytes = 0;
+    for (long digest : bundle.digests) {
+      Entry entry = entriesByDigest.get(digest);
+      if (entry != null && entry.bundle.equals(bundle)) {
+        entriesByDigest.put(digest, new Entry(entry.request.trimBuffer(), bundle));
+        remainingDigests.add(digest);
+        bundle.sizeBytes += entry.request.getSizeBytes();
+      }
+    }
+    bundle.digests = remainingDigests.build().toArray();
   }
 
   boolean contains(long digest) {
