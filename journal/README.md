@@ -153,6 +153,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Checks before release 0.4.0](release-checks.md)
 - [The runs behind the sizing guide](sizing-runs.md)
 - [JVM options](jvm-options.md)
+- [The collector](collector.md)
 - [The cost of cold code](cold-code.md)
 - [The CPU time of the peak](cpu-at-peak.md)
 - [Accounting for 12 cores](cpu-accounting.md)

@@ -9,7 +9,6 @@ import io.kestrel.server.config.ReplicaConfiguration;
 import io.kestrel.server.monitoring.AsyncLineWriter;
 import io.kestrel.server.monitoring.EventLog;
 import io.kestrel.server.monitoring.LibraryLogHandler;
-import io.kestrel.server.runtime.HeapLimiter;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -42,7 +41,6 @@ public final class ReplicaProcess {
     }
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltOnFailure(failure));
     Runtime.getRuntime().addShutdownHook(new Thread(this::shutDown, "shutdown"));
-    HeapLimiter.install();
     long maxHeapBytes = Runtime.getRuntime().maxMemory();
     if (maxHeapBytes < MemoryBudget.MIN_HEAP_BYTES) {
       log.recordRejection(

@@ -2,6 +2,8 @@ package io.kestrel.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.VMOption;
 import io.kestrel.core.command.StateCapacity;
 import io.kestrel.core.runtime.MemoryBudget;
 import io.kestrel.storage.StorageSettings;
@@ -191,9 +193,10 @@ class MemoryLimitsTest {
   /** Prints the components of this JVM's {@link Heap}. */
   public static void main(String[] arguments) throws ReflectiveOperationException {
     System.out.println(Runtime.getRuntime().maxMemory());
-    ManagementFactory.getMemoryPoolMXBeans().stream()
-        .filter(pool -> pool.getName().contains("Old"))
-        .forEach(pool -> System.out.println(pool.getUsage().getMax()));
+    VMOption youngSize =
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+            .getVMOption("MaxNewSize");
+    System.out.println(Runtime.getRuntime().maxMemory() - Long.parseLong(youngSize.getValue()));
     System.out.println(sumClientBytes());
     System.out.println(sumPeerBytes());
     System.out.println(readLimit("server.api.ConnectionLimiter.MAX_BUFFER_BYTES"));

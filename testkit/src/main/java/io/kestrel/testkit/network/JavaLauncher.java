@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 /** Builds the command lines of further JVMs, with this JVM's runtime and class path. */
 public final class JavaLauncher {
   /** A replica's usual peak. With less memory for each, heaps start small and untouched. */
-  private static final long FULL_HEAP_RESIDENT_BYTES = 700L << 20;
+  private static final long FULL_HEAP_RESIDENT_BYTES = 850L << 20;
 
   private final List<String> command = new ArrayList<>();
 
@@ -33,7 +33,8 @@ public final class JavaLauncher {
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     if (replicaCount * FULL_HEAP_RESIDENT_BYTES > memoryBytes) {
-      options.addAll(List.of("-Xms192m", "-Xmn32m", "-XX:SurvivorRatio=6", "-XX:-AlwaysPreTouch"));
+      options.addAll(
+          List.of("-Xms192m", "-Xmn32m", "-XX:G1HeapRegionSize=2m", "-XX:-AlwaysPreTouch"));
     }
     command.addAll(ServerJvmOptions.listOptions(options));
     command.addAll(List.of("-cp", getAbsoluteClassPath()));
