@@ -23,7 +23,9 @@ import io.kestrel.cli.operator.MoveCommand;
 import io.kestrel.cli.operator.OperatorCommand;
 import io.kestrel.cli.operator.ProposalCommand;
 import io.kestrel.cli.operator.RegionCommand;
+import io.kestrel.cli.operator.RotationCommand;
 import io.kestrel.cli.operator.RulesCommand;
+import io.kestrel.cli.operator.SpareCommand;
 import io.kestrel.cli.operator.StatusCommand;
 import io.kestrel.cli.recovery.RecoverCommand;
 import io.kestrel.cli.server.BackupCommand;
@@ -71,6 +73,8 @@ public final class Main {
           BootstrapCommand.class,
           MoveCommand.class,
           MemberCommand.class,
+          SpareCommand.class,
+          RotationCommand.class,
           RegionCommand.class,
           ArchiveCommand.class,
           BankCommand.class,
@@ -98,6 +102,8 @@ public final class Main {
           "status",
           "move",
           "member",
+          "spare",
+          "rotation",
           "region",
           "bank",
           "directory",

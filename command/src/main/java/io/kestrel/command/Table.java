@@ -30,6 +30,10 @@ public final class Table {
     rows.add(row);
   }
 
+  public boolean hasRows() {
+    return rows.size() > 1;
+  }
+
   @Override
   public String toString() {
     StringBuilder text = new StringBuilder();

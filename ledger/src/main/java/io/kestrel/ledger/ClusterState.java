@@ -51,6 +51,9 @@ public final class ClusterState {
   /** {@link Governance} encodes it, since only some rules have it. */
   RegionHistory history = RegionHistory.INITIAL;
 
+  /** {@link Governance} encodes it too. */
+  RotationState rotation = new RotationState();
+
   final List<MemberState> members = new ArrayList<>();
   final List<PendingChange> pendingChanges = new ArrayList<>();
   final List<Decision> decisions = new ArrayList<>();
@@ -113,6 +116,7 @@ public final class ClusterState {
     copy.successorId = successorId;
     copy.retirementPosition = retirementPosition;
     copy.history = history;
+    copy.rotation = rotation.copy();
     members.forEach(member -> copy.members.add(member.copy()));
     copy.pendingChanges.addAll(pendingChanges);
     copy.decisions.addAll(decisions);
@@ -133,6 +137,10 @@ public final class ClusterState {
 
   public RegionHistory getHistory() {
     return history;
+  }
+
+  public RotationState getRotation() {
+    return rotation;
   }
 
   public ClusterStatus getStatus() {
@@ -240,6 +248,19 @@ public final class ClusterState {
     return Collections.unmodifiableList(pendingChanges);
   }
 
+  @Nullable PendingChange findPendingChange(String memberName) {
+    return pendingChanges.stream()
+        .filter(change -> change.involvesMember(memberName))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Removes a pending change with its decision. Only one of the {@link Withdrawals} may do so. */
+  void withdrawChange(PendingChange change) {
+    decisions.remove(findDecision(change));
+    pendingChanges.remove(change);
+  }
+
   /** Returns what one of the pending changes waits for, in words for an operator. */
   public String explainWait(PendingChange change) {
     String unmetCondition = ConfigurationRules.findUnmetCondition(this, change);
@@ -302,6 +323,7 @@ public final class ClusterState {
   void removeFromNetwork(ClusterStatus finalStatus) {
     status = finalStatus;
     finalConfiguration = null;
+    rotation = new RotationState();
     members.clear();
     pendingChanges.clear();
     decisions.clear();

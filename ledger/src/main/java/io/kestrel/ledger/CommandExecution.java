@@ -7,6 +7,7 @@ import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegionOperation;
 import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.command.ReplicaOperation;
+import io.kestrel.protocol.command.RotationOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SetArchive;
 import io.kestrel.protocol.command.SetOperators;
@@ -61,8 +62,7 @@ final class CommandExecution {
   /** Applies the operations until one fails, and returns its error. Null means that all applied. */
   @Nullable CommandError applyOperations() {
     boolean checksConflicts =
-        governance.getRules().checksCommandConflicts()
-            && !(command.scope() instanceof Scope.ReplicaScope);
+        governance.getRules().checksCommandConflicts() && command.scope().hasThreshold();
     CommandError sharedKey =
         checksConflicts ? SharedKeys.findError(governance, registry, command.operations()) : null;
     CommandError error = findFirstError(this::applyOperation);
@@ -81,8 +81,7 @@ final class CommandExecution {
 
   /** Returns whether an authentic command that fails with {@code error} still becomes an entry. */
   static boolean isRecorded(Command command, CommandError error) {
-    return !(command.scope() instanceof Scope.ReplicaScope)
-        || error.code() == ResultCode.INVALID_KEY;
+    return command.scope().hasThreshold() || error.code() == ResultCode.INVALID_KEY;
   }
 
   /** Returns a cluster as {@link #applyOperations} has left it. */
@@ -116,7 +115,8 @@ final class CommandExecution {
         consumeSequence(draft, withdrawnHashes);
         ConfigurationRules.decideNext(draft.editCluster(clusterId), draft.getRulesVersion());
       }
-      case Scope.NetworkScope _ -> consumeSequence(draft, withdrawnHashes);
+      case Scope.NetworkScope _, Scope.AnyOperatorScope _ ->
+          consumeSequence(draft, withdrawnHashes);
     }
     return draft;
   }
@@ -196,6 +196,9 @@ final class CommandExecution {
       case ReplicaOperation replicaOperation ->
           new ReplicaRules(draft, (Scope.ReplicaScope) command.scope(), timestampMillis)
               .applyOperation(replicaOperation);
+      case RotationOperation rotationOperation ->
+          new RotationRules(signing, draft, command.scope(), position, timestampMillis)
+              .applyOperation(rotationOperation);
       case ActivateRules activation -> RulesActivation.applyOperation(signing, draft, activation);
       case WithdrawCommand(Hash hash) -> withdrawCommand(hash);
       case SetOperators(Scope target, OperatorSet operators) -> {
@@ -205,6 +208,9 @@ final class CommandExecution {
         }
         operators.keys().forEach(key -> CommandRejection.requireValidKey(scheme, key));
         draft.updateOperatorState(target, state -> state.withOperators(operators));
+        if (target instanceof Scope.RegionScope(int clusterId)) {
+          SpareRules.revokeAll(draft.editCluster(clusterId), position);
+        }
       }
     }
   }

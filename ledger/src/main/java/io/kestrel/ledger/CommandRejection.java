@@ -11,6 +11,7 @@ import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.protocol.membership.SignatureSet;
 import java.util.Locale;
+import java.util.function.ToIntFunction;
 
 /** Ends the execution of a command. It never leaves this package. */
 final class CommandRejection extends RuntimeException {
@@ -28,6 +29,16 @@ final class CommandRejection extends RuntimeException {
       ClusterState cluster,
       VoterStatement statement,
       SignatureSet signatures) {
+    requireSigners(signing, cluster, statement, signatures, Configuration::getWeakQuorumSize);
+  }
+
+  /** Does the same for the number of voters that {@code threshold} gives. */
+  static void requireSigners(
+      SigningContext signing,
+      ClusterState cluster,
+      VoterStatement statement,
+      SignatureSet signatures,
+      ToIntFunction<Configuration> threshold) {
     if (cluster.getStatus() != ClusterStatus.ACTIVE
         || !statement.matchesConfiguration(cluster.getConfiguration())) {
       throw new CommandRejection(
@@ -42,7 +53,7 @@ final class CommandRejection extends RuntimeException {
       signatures.verify(
           signing,
           configuration,
-          configuration.getWeakQuorumSize(),
+          threshold.applyAsInt(configuration),
           statement.getDomain(),
           statement);
     } catch (VerificationException exception) {

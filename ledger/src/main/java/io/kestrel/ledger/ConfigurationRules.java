@@ -67,6 +67,10 @@ final class ConfigurationRules {
     if (addedName != null && !isReady(cluster.requireMember(addedName))) {
       return "learner " + addedName + " has not reported that it is ready";
     }
+    Spare spare = addedName == null ? null : cluster.rotation.findSpareByName(addedName);
+    if (spare != null && spare.isRevoked()) {
+      return "spare " + addedName + " was approved by former operators";
+    }
     String removedName = change.removedName();
     if (removedName != null
         && cluster.findLatestVoter(cluster.requireMember(removedName)) == null) {

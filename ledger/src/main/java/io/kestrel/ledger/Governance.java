@@ -1,5 +1,7 @@
 package io.kestrel.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.command.RegionOperation;
@@ -78,6 +80,9 @@ final class Governance {
     }
     if (governance.getRules().hasArchives()) {
       governance.clusters.forEach(cluster -> cluster.history = RegionHistory.decode(reader));
+    }
+    if (governance.getRules().hasRotation()) {
+      governance.clusters.forEach(cluster -> cluster.rotation = RotationState.decode(reader));
     }
     return governance;
   }
@@ -167,6 +172,12 @@ final class Governance {
       ClusterState cluster = findCluster(clusterId);
       return cluster != null && cluster.isListed() ? cluster.operatorState : null;
     }
+    if (scope instanceof Scope.AnyOperatorScope(int clusterId)) {
+      OperatorState region = findOperatorState(new Scope.RegionScope(clusterId));
+      return region == null
+          ? null
+          : clusters.get(clusterId).rotation.getCommands(region.operators());
+    }
     return scope.equals(Scope.NETWORK) ? networkOperators : null;
   }
 
@@ -183,6 +194,8 @@ final class Governance {
     OperatorState state = update.apply(requireOperatorState(scope));
     if (scope instanceof Scope.RegionScope(int clusterId)) {
       editCluster(clusterId).operatorState = state;
+    } else if (scope instanceof Scope.AnyOperatorScope(int clusterId)) {
+      editCluster(clusterId).rotation.commands = state;
     } else {
       networkOperators = state;
     }
@@ -205,33 +218,44 @@ final class Governance {
    * Adds a learner to an edited {@code cluster}. Peers know a replica by its identity key alone.
    */
   void admitLearner(SignatureScheme scheme, ClusterState cluster, Member member, long position) {
-    CommandRejection.requireValidKey(scheme, member.identityKey());
-    if (getRules().validatesAddresses()) {
-      CommandRejection.requireValidAddresses(member);
-    }
-    if (cluster.findMemberByName(member.name()) != null) {
-      throw new CommandRejection(
-          ResultCode.NAME_IN_USE,
-          "region %s has a member %s; choose another name",
-          cluster.getName(),
-          member.name());
-    }
-    for (ClusterState other : clusters) {
-      MemberState owner = other.findMember(member.identityKey());
-      if (owner != null) {
-        throw new CommandRejection(
-            ResultCode.KEY_IN_USE,
-            "identityKey=%s belongs to member %s of region %s; generate a new key",
-            member.identityKey(),
-            owner.getName(),
-            other.getName());
-      }
-    }
+    requireNewMember(scheme, cluster, member, cluster.findMemberByName(member.name()) != null);
+    cluster.rotation.removeFormerMember(member.identityKey());
     cluster.members.add(MemberState.createLearner(member, position));
     CommandRejection.requireCapacity(
         "the count of voters and learners",
         cluster.members.stream().filter(state -> state.role != MemberRole.RETIRING).count(),
         Configuration.MAX_VOTER_COUNT);
+  }
+
+  /** Rejects a learner or a spare that is malformed, or has the name or the key of another. */
+  void requireNewMember(
+      SignatureScheme scheme, ClusterState cluster, Member member, boolean hasMemberName) {
+    CommandRejection.requireValidKey(scheme, member.identityKey());
+    if (getRules().validatesAddresses()) {
+      CommandRejection.requireValidAddresses(member);
+    }
+    if (hasMemberName || cluster.rotation.findSpareByName(member.name()) != null) {
+      throw new CommandRejection(
+          ResultCode.NAME_IN_USE,
+          "region %s has a %s %s; choose another name",
+          cluster.getName(),
+          hasMemberName ? "member" : "spare",
+          member.name());
+    }
+    for (ClusterState other : clusters) {
+      MemberState owner = other.findMember(member.identityKey());
+      Spare spare = other.rotation.findSpare(member.identityKey());
+      if (owner != null || spare != null) {
+        throw new CommandRejection(
+            ResultCode.KEY_IN_USE,
+            "identityKey=%s belongs to %s of region %s; generate a new key",
+            member.identityKey(),
+            owner != null
+                ? "member " + owner.getName()
+                : "spare " + requireNonNull(spare).getName(),
+            other.getName());
+      }
+    }
   }
 
   void encode(ByteWriter writer, int formatVersion) {
@@ -247,6 +271,9 @@ final class Governance {
     }
     if (getRules().hasArchives()) {
       clusters.forEach(cluster -> writer.write(cluster.history));
+    }
+    if (getRules().hasRotation()) {
+      clusters.forEach(cluster -> writer.write(cluster.rotation));
     }
   }
 }

@@ -528,6 +528,7 @@ public final class Ledger extends LedgerReader {
       return false;
     }
     Entry entry = new MembershipEntry(origin, cluster.epochStartPosition, next);
+    RotationRules.recordEpochEnd(cluster, next, size, origin.timestampMillis());
     ConfigurationRules.beginEpoch(cluster, next, size);
     ConfigurationRules.decideNext(cluster, draft.getRulesVersion());
     appendEntry(entry, draft);

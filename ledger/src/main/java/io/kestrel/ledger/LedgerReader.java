@@ -122,16 +122,28 @@ public abstract sealed class LedgerReader permits Ledger, LedgerView {
     } catch (CommandRejection rejection) {
       return rejection.toError(0);
     }
-    if (!(command.scope() instanceof Scope.ReplicaScope)) {
-      // An operators' command is recorded whatever its result, so it need not run.
+    if (command.scope().hasThreshold()) {
+      // Such a command is recorded whatever its result, so it need not run.
       return null;
     }
-    // No operation of a replica reads or writes the registry.
-    CommandError error =
-        new CommandExecution(
-                getSigning(), new Registry(), getGovernance(), command, getSize(), timestampMillis)
-            .applyOperations();
+    CommandError error = findSingleSignerError(command, timestampMillis);
     return error == null || CommandExecution.isRecorded(command, error) ? null : error;
+  }
+
+  /**
+   * Returns why the operations of a command without a {@linkplain Scope#hasThreshold threshold}
+   * would fail in a batch with {@code timestampMillis}, or null.
+   */
+  public @Nullable CommandError findSingleSignerError(Command command, long timestampMillis) {
+    try {
+      CommandAuthenticator.requireRules(getGovernance(), command);
+    } catch (CommandRejection rejection) {
+      return rejection.toError(0);
+    }
+    // No such operation reads or writes the registry.
+    return new CommandExecution(
+            getSigning(), new Registry(), getGovernance(), command, getSize(), timestampMillis)
+        .applyOperations();
   }
 
   /** Returns whether {@code key} is an operator's, of the network or of any listed region. */

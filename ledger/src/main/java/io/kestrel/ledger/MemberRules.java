@@ -99,20 +99,22 @@ final class MemberRules {
   }
 
   private void cancelChange(String name) {
-    PendingChange change = findPendingChange(name);
+    PendingChange change = cluster.findPendingChange(name);
+    if (RotationRules.cancelReplacement(cluster, name, position)) {
+      return;
+    }
     if (change == null) {
       throw new CommandRejection(
           ResultCode.NO_PENDING_CHANGE,
           "member %s has no pending change; if it has taken effect, request its reverse",
           name);
     }
-    cluster.decisions.remove(cluster.findDecision(change));
-    cluster.pendingChanges.remove(change);
+    cluster.withdrawChange(change);
     String addedName = change.addedName();
     if (addedName != null) {
       cluster.members.remove(cluster.requireMember(addedName));
       // Rules version 1 accepted the removal of a learner whose promotion was decided.
-      if (findPendingChange(addedName) != null) {
+      if (cluster.findPendingChange(addedName) != null) {
         cancelChange(addedName);
       }
     }
@@ -125,7 +127,7 @@ final class MemberRules {
   }
 
   private void requireVoterWithoutChange(MemberState member) {
-    PendingChange change = findPendingChange(member.getName());
+    PendingChange change = cluster.findPendingChange(member.getName());
     if (change != null) {
       throw new CommandRejection(
           ResultCode.CHANGE_PENDING,
@@ -133,18 +135,17 @@ final class MemberRules {
           member.getName(),
           change.position());
     }
+    if (cluster.rotation.findSpare(member.getIdentityKey()) != null) {
+      throw new CommandRejection(
+          ResultCode.WRONG_MEMBER_STATE,
+          "member %s is a spare, expected a voter; see 'kestrel spare revoke'",
+          member.getName());
+    }
     if (cluster.findLatestVoter(member) == null) {
       throw new CommandRejection(
           ResultCode.WRONG_MEMBER_STATE,
           "member %s is leaving or has left, expected a voter",
           member.getName());
     }
-  }
-
-  private @Nullable PendingChange findPendingChange(String name) {
-    return cluster.pendingChanges.stream()
-        .filter(change -> change.involvesMember(name))
-        .findFirst()
-        .orElse(null);
   }
 }

@@ -74,7 +74,7 @@ final class ReplicaRules {
         requireState(!member.knowsAllIds(), "knows every ID already");
         member.knowsOnlyIds = true;
       }
-      case ReplicaOperation.ReportKeysErased _ -> cluster.members.remove(member);
+      case ReplicaOperation.ReportKeysErased _ -> RotationRules.releaseMember(cluster, member);
       case ReplicaOperation.CertifyIdRuns _, ReplicaOperation.CertifyHistory _ ->
           throw new InvariantViolation(operation.getType() + " is not about one member");
     }

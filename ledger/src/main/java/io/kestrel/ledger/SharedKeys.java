@@ -4,6 +4,7 @@ import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegionOperation;
 import io.kestrel.protocol.command.RegistryOperation;
+import io.kestrel.protocol.command.RotationOperation;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.membership.Member;
@@ -27,6 +28,7 @@ final class SharedKeys {
     Set<PublicKey> memberKeys = new HashSet<>();
     for (ClusterState cluster : governance.getClusters()) {
       cluster.members.forEach(member -> memberKeys.add(member.getIdentityKey()));
+      cluster.rotation.spares.forEach(spare -> memberKeys.add(spare.getIdentityKey()));
     }
     operations.stream().flatMap(SharedKeys::streamNewMemberKeys).forEach(memberKeys::add);
     for (int index = 0; index < operations.size(); index++) {
@@ -64,6 +66,7 @@ final class SharedKeys {
         switch (operation) {
           case MemberOperation.AddMember(Member member) -> List.of(member);
           case MemberOperation.ReplaceMember(_, Member member) -> List.of(member);
+          case RotationOperation.ApproveSpares approval -> approval.members();
           case RegionOperation.AddRegion add -> add.members();
           default -> List.of();
         };

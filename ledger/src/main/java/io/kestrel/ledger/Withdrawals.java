@@ -6,13 +6,14 @@ import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.ReplicaOperation;
+import io.kestrel.protocol.command.RotationOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 
 /**
  * Identifies the commands that can remove a {@link Decision}: a cancellation, a change of
- * addresses, and a replacement of epoch keys. They count only in the chain of the cluster
- * concerned, which so orders them against the end of its epoch.
+ * addresses, a replacement of epoch keys, and each step of rotation that one key signs. They count
+ * only in the chain of the cluster concerned, which so orders them against the end of its epoch.
  */
 public final class Withdrawals {
   public static final int NO_CLUSTER = -1;
@@ -44,6 +45,7 @@ public final class Withdrawals {
     return switch (command.scope()) {
       case Scope.RegionScope scope -> scope.clusterId();
       case Scope.ReplicaScope scope -> scope.clusterId();
+      case Scope.AnyOperatorScope scope -> scope.clusterId();
       case Scope.NetworkScope _ -> NO_CLUSTER;
     };
   }
@@ -51,6 +53,7 @@ public final class Withdrawals {
   private static boolean isWithdrawal(Operation operation) {
     return operation instanceof MemberOperation.CancelChange
         || operation instanceof MemberOperation.SetMemberAddresses
-        || operation instanceof ReplicaOperation.ReplaceEpochKeys;
+        || operation instanceof ReplicaOperation.ReplaceEpochKeys
+        || (operation instanceof RotationOperation step && !step.needsThreshold());
   }
 }

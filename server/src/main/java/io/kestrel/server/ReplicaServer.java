@@ -157,6 +157,11 @@ public final class ReplicaServer implements AutoCloseable {
                     acceptor,
                     log));
     closeActions.addFirst(api::close);
+    closeActions.addFirst(
+        new RetirementChannel(configuration.dataDirectory())
+            .startServing(
+                query -> thread.submitQuery(() -> replica.followRetirement(query.submitsRequest())),
+                log));
     startMonitoring(
         configuration.metricsListenAddress(),
         new ReplicaMetrics(log, threads, network, workers, api, configuration.dataDirectory()));

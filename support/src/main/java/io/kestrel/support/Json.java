@@ -57,4 +57,9 @@ public final class Json {
   public static String format(Object value) {
     return MAPPER.writeValueAsString(value);
   }
+
+  /** Reads what {@link #format} wrote, or throws {@link JacksonException}. */
+  public static <T> T parse(String text, Class<T> type) {
+    return MAPPER.readValue(text, type);
+  }
 }

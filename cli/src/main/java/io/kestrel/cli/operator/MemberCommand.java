@@ -1,5 +1,6 @@
 package io.kestrel.cli.operator;
 
+import io.kestrel.cli.server.RetireCommand;
 import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.Scope;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Parameters;
       MemberCommand.Add.class,
       MemberCommand.Remove.class,
       MemberCommand.Replace.class,
+      RetireCommand.class,
       MemberCommand.SetAddresses.class,
       MemberCommand.Cancel.class
     })

@@ -4,6 +4,7 @@ import io.kestrel.client.ReplicaReport;
 import io.kestrel.client.internal.session.Failures;
 import io.kestrel.command.Table;
 import io.kestrel.core.health.FailureMargin;
+import io.kestrel.core.membership.RotationStatus;
 import io.kestrel.protocol.api.OperatorStatus;
 import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.crypto.Hash;
@@ -31,13 +32,15 @@ import tools.jackson.databind.node.NullNode;
  *
  * @param acceptsWrites whether f + 1 voters say so, which includes a correct one
  * @param coordinates whether it accepts writes, and f + 1 voters say that it makes the cuts
+ * @param rotation the changes of members, unless no f + 1 voters report the same
  */
 public record RegionStatus(
     String region,
     boolean acceptsWrites,
     boolean coordinates,
     String summary,
-    List<VoterRow> voters) {
+    List<VoterRow> voters,
+    @Nullable RotationStatus rotation) {
   private static final int MAX_DETAILS_LENGTH = 1 << 20;
 
   /**
@@ -279,7 +282,25 @@ public record RegionStatus(
                 voters.size() - faultTolerance,
                 votingCount < answerCount ? "; only " + votingCount + " vote" : "",
                 coordinates ? "; it coordinates the global order" : "");
-    return new RegionStatus(region, acceptsWrites, coordinates, summary, voters);
+    return new RegionStatus(
+        region,
+        acceptsWrites,
+        coordinates,
+        summary,
+        voters,
+        findRotation(allDetails, faultTolerance));
+  }
+
+  private static @Nullable RotationStatus findRotation(
+      List<JsonNode> allDetails, int faultTolerance) {
+    List<JsonNode> reports =
+        allDetails.stream().map(details -> details.at("/membership/rotation")).toList();
+    return reports.stream()
+        .filter(
+            report -> report.isObject() && Collections.frequency(reports, report) > faultTolerance)
+        .max(Comparator.comparingInt(report -> Collections.frequency(reports, report)))
+        .map(report -> Json.parse(report.toString(), RotationStatus.class))
+        .orElse(null);
   }
 
   private static JsonNode parseDetails(OperatorStatus status) {
@@ -289,7 +310,7 @@ public record RegionStatus(
 
   /** Returns the status of a region that could not be polled. */
   public static RegionStatus createUnknown(String region, String reason) {
-    return new RegionStatus(region, false, false, reason, List.of());
+    return new RegionStatus(region, false, false, reason, List.of(), null);
   }
 
   public FailureMargin computeFailureMargin() {
@@ -426,7 +447,12 @@ public record RegionStatus(
 
   private RegionStatus mapVoters(UnaryOperator<VoterRow> mapping) {
     return new RegionStatus(
-        region, acceptsWrites, coordinates, summary, voters.stream().map(mapping).toList());
+        region,
+        acceptsWrites,
+        coordinates,
+        summary,
+        voters.stream().map(mapping).toList(),
+        rotation);
   }
 
   boolean isHealthy() {
@@ -501,6 +527,6 @@ public record RegionStatus(
             voter.describeProblems());
       }
     }
-    return voters + "\n" + regions;
+    return voters + "\n" + regions + RotationText.formatTables(statuses);
   }
 }

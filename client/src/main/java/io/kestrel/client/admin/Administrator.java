@@ -175,6 +175,10 @@ public final class Administrator {
   }
 
   private static String describePendingCommand(Command command) {
+    if (!command.scope().hasThreshold()) {
+      return "A replica may hold the signed command, which can take effect before %s."
+          .formatted(Instant.ofEpochMilli(command.expiryMillis()));
+    }
     return "A replica may hold the signed command. If it has not taken effect, it can once its preconditions hold before %s."
         .formatted(
             command.expiryMillis() == Command.NO_EXPIRY

@@ -36,6 +36,16 @@ public final class MembershipViews {
 
   /** Returns no keys and a threshold of 0 for a region that is not listed. */
   static Operators getOperators(Membership membership, Scope scope) {
+    if (scope instanceof Scope.AnyOperatorScope any) {
+      return findCluster(membership, any.clusterId())
+          .map(
+              cluster ->
+                  cluster.getOperators().toBuilder()
+                      .setThreshold(1)
+                      .setNextSequence(cluster.getRotation().getNextSequence())
+                      .build())
+          .orElse(Operators.getDefaultInstance());
+    }
     if (!(scope instanceof Scope.RegionScope region)) {
       return membership.getNetworkOperators();
     }

@@ -19,7 +19,8 @@ public enum Topic {
   HEALTH(false),
   READ_BARRIERS(false),
   CLOCK_READINGS(false),
-  CLOCK_BOUNDS(false);
+  CLOCK_BOUNDS(false),
+  ROTATION(false);
 
   private final boolean bulk;
 

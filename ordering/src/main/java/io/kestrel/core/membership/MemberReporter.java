@@ -99,6 +99,7 @@ final class MemberReporter {
       HistoryStatus history,
       boolean readyToVote,
       boolean needsNewKeys,
+      @Nullable Operation rotationStep,
       Runnable onKeysStored) {
     List<Operation> operations = new ArrayList<>();
     boolean historyComplete = history.historyComplete();
@@ -132,7 +133,10 @@ final class MemberReporter {
         && views.getLedger().getRules().hasIdRuns()) {
       operations.add(new ReplicaOperation.ReportIdsKnown());
     }
-    // Another voter may certify the same runs first, which must not fail the other operations.
+    // Another voter may submit either of these first, which must not fail the other operations.
+    if (operations.isEmpty() && rotationStep != null) {
+      operations.add(rotationStep);
+    }
     if (operations.isEmpty() && history.certification() != null) {
       operations.add(history.certification());
     }

@@ -19,6 +19,8 @@ import io.kestrel.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A learner registers epoch keys, reports that it is ready, and later that it is complete.
  *   <li>A voter keeps keys registered ahead, erases those of ended epochs, and replaces lost ones.
  *   <li>Both prove that they are ready for each decided configuration.
+ *   <li>A voter submits the steps of rotation that its {@link RotationAgent} selects.
  *   <li>A retiring member erases all its keys, and reports that once its successors have taken
  *       over.
  * </ol>
@@ -47,6 +50,7 @@ public final class MembershipAgent {
   private final EpochKeyEraser eraser;
   private final MemberReporter reporter;
   private final ReadinessProver prover;
+  private final RotationAgent rotation;
   private long membershipVersion = -1;
   private long reportingEndNanos = Long.MIN_VALUE;
   private boolean started;
@@ -67,6 +71,7 @@ public final class MembershipAgent {
       BooleanSupplier isReadyToVote,
       Runnable writeFirstVoteState,
       ReadinessProver prover,
+      RotationAgent rotation,
       ReplicaStorage storage,
       Environment environment) {
     this.scope =
@@ -77,6 +82,7 @@ public final class MembershipAgent {
     this.isReadyToVote = isReadyToVote;
     this.writeFirstVoteState = writeFirstVoteState;
     this.prover = prover;
+    this.rotation = rotation;
     this.scheduler = environment.scheduler();
     this.eraser =
         new EpochKeyEraser(
@@ -103,7 +109,38 @@ public final class MembershipAgent {
     return new MembershipStatus(
         member == null ? null : member.getRole(),
         member == null ? 0 : member.getEpochKeys().size(),
-        canBeSwitchedOff(member));
+        canBeSwitchedOff(member),
+        computeOperatorsChecksum(),
+        rotation.getStatus());
+  }
+
+  private long computeOperatorsChecksum() {
+    CRC32C checksum = new CRC32C();
+    Stream.of(Scope.NETWORK, new Scope.RegionScope(scope.clusterId()))
+        .flatMap(
+            operatorScope -> Stream.ofNullable(views.getLedger().findOperatorState(operatorScope)))
+        .forEach(state -> checksum.update(state.operators().toBytes()));
+    return checksum.getValue();
+  }
+
+  /**
+   * Returns how far this replica is from the release of its machine.
+   *
+   * @param submitsRequest whether to request its replacement; the caller repeats that until the
+   *     ledger has recorded it
+   */
+  public RetirementStatus followRetirement(boolean submitsRequest) {
+    MemberState member = findOwnState();
+    if (canBeSwitchedOff(member)) {
+      return new RetirementStatus(
+          member == null ? RetirementStatus.Phase.RELEASED : RetirementStatus.Phase.RELEASING,
+          "the machine may be switched off and wiped");
+    }
+    return member == null
+        ? new RetirementStatus(
+            RetirementStatus.Phase.UNLISTED,
+            "the ledger of this replica does not list it as a member, expected a voter")
+        : rotation.followRetirement(member, submitsRequest, isReporting());
   }
 
   public void onCutExecuted(BatchHeader cut) {
@@ -170,6 +207,7 @@ public final class MembershipAgent {
               && (!isPending || prover.areFirstVotersReady(cluster))
               && AgreementEngines.NAMES.contains(cluster.getEngineName()),
           /* needsNewKeys= */ isPending && !mayVote,
+          rotation.selectOperation(cluster, member),
           this::reconcileState);
     } else if (canBeSwitchedOff(member)) {
       reporter.reportKeysErased(member);

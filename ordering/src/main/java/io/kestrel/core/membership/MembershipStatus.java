@@ -9,6 +9,11 @@ import org.jspecify.annotations.Nullable;
  * @param role absent before it has executed its admission, and after it has left
  * @param registeredKeyCount its keys for future epochs
  * @param canBeSwitchedOff whether it has left, has erased its keys, and is needed by no successor
+ * @param operatorsChecksum changes with the operators of the network or of its region
  */
 public record MembershipStatus(
-    @Nullable MemberRole role, int registeredKeyCount, boolean canBeSwitchedOff) {}
+    @Nullable MemberRole role,
+    int registeredKeyCount,
+    boolean canBeSwitchedOff,
+    long operatorsChecksum,
+    RotationStatus rotation) {}

@@ -13,6 +13,7 @@ public sealed interface Operation extends Encodable
         RegionOperation,
         MemberOperation,
         ReplicaOperation,
+        RotationOperation,
         SetArchive,
         SetOperators,
         ActivateRules,

@@ -39,7 +39,12 @@ public enum OperationType {
   REMOVE_MEMBER(49, MemberOperation.RemoveMember::decodeFields),
   REPLACE_MEMBER(50, MemberOperation.ReplaceMember::decodeFields),
   CANCEL_CHANGE(51, MemberOperation.CancelChange::decodeFields),
+  APPROVE_SPARES(52, RotationOperation.ApproveSpares::decodeFields, Rules.V6),
+  SET_ROTATION_POLICY(53, RotationOperation.SetRotationPolicy::decodeFields, Rules.V6),
+  RESUME_ROTATION(54, reader -> new RotationOperation.ResumeRotation(), Rules.V6),
+  PAUSE_ROTATION(55, reader -> new RotationOperation.PauseRotation(), Rules.V6),
   SET_MEMBER_ADDRESSES(56, MemberOperation.SetMemberAddresses::decodeFields, Rules.V2),
+  REVOKE_SPARE(57, RotationOperation.RevokeSpare::decodeFields, Rules.V6),
   SET_ARCHIVE(60, SetArchive::decodeFields, Rules.V4),
   REGISTER_EPOCH_KEYS(64, ReplicaOperation.RegisterEpochKeys::decodeFields),
   REPLACE_EPOCH_KEYS(65, ReplicaOperation.ReplaceEpochKeys::decodeFields),
@@ -48,7 +53,11 @@ public enum OperationType {
   REPORT_KEYS_ERASED(68, reader -> new ReplicaOperation.ReportKeysErased()),
   REPORT_IDS_KNOWN(69, reader -> new ReplicaOperation.ReportIdsKnown(), Rules.V4),
   CERTIFY_HISTORY(71, ReplicaOperation.CertifyHistory::decodeFields, Rules.V4),
-  CERTIFY_ID_RUNS(72, ReplicaOperation.CertifyIdRuns::decodeFields, Rules.V4);
+  CERTIFY_ID_RUNS(72, ReplicaOperation.CertifyIdRuns::decodeFields, Rules.V4),
+  REQUEST_RETIREMENT(73, reader -> new RotationOperation.RequestRetirement(), Rules.V6),
+  REPORT_REACHABLE(74, reader -> new RotationOperation.ReportReachable(), Rules.V6),
+  ADVANCE_ROTATION(75, reader -> new RotationOperation.AdvanceRotation(), Rules.V6),
+  CERTIFY_OBSERVATION(76, RotationOperation.CertifyObservation::decodeFields, Rules.V6);
 
   private final int tag;
   private final int firstRulesVersion;

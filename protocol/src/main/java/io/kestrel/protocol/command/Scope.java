@@ -16,8 +16,16 @@ public sealed interface Scope extends Encodable {
       case NetworkScope.TAG -> NETWORK;
       case RegionScope.TAG -> new RegionScope(reader.readShort());
       case ReplicaScope.TAG -> new ReplicaScope(reader.readShort(), PublicKey.decode(reader));
-      default -> throw new DecodeException("scope tag=" + tag + ", expected 1 to 3");
+      case AnyOperatorScope.TAG -> new AnyOperatorScope(reader.readShort());
+      default -> throw new DecodeException("scope tag=" + tag + ", expected 1 to 4");
     };
+  }
+
+  /**
+   * Returns whether its commands need a threshold of operators. Only their failures are entries.
+   */
+  default boolean hasThreshold() {
+    return this instanceof NetworkScope || this instanceof RegionScope;
   }
 
   /** A threshold of the network's operators. */
@@ -33,6 +41,19 @@ public sealed interface Scope extends Encodable {
   /** A threshold of one region's operators. */
   record RegionScope(int clusterId) implements Scope {
     private static final int TAG = 2;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(TAG).writeShort(clusterId);
+    }
+  }
+
+  /**
+   * Any one of a region's operators. With its own sequence numbers, it can void no command of the
+   * threshold.
+   */
+  record AnyOperatorScope(int clusterId) implements Scope {
+    private static final int TAG = 4;
 
     @Override
     public void encode(ByteWriter writer) {

@@ -11,7 +11,7 @@ import io.kestrel.protocol.genesis.OperatorSet;
  */
 public record SetOperators(Scope target, OperatorSet operators) implements Operation {
   public SetOperators {
-    if (target instanceof Scope.ReplicaScope) {
+    if (!target.hasThreshold()) {
       throw new IllegalArgumentException("target=" + target + ", expected the network or a region");
     }
   }

@@ -17,7 +17,7 @@ public record WithdrawCommand(Hash commandHash) implements Operation {
 
   @Override
   public boolean isAllowedIn(Scope scope) {
-    return !(scope instanceof Scope.ReplicaScope);
+    return scope.hasThreshold();
   }
 
   @Override

@@ -114,7 +114,15 @@ public enum ResultCode implements Encodable {
   RATE_LIMITED(105),
   UNKNOWN_REGION(106),
   WRONG_REGION_STATE(107),
-  INVALID_ADDRESS(112);
+  INVALID_ADDRESS(112),
+
+  // Rotation.
+  NO_ROTATION_POLICY(113),
+  INVALID_ROTATION_POLICY(114),
+  WRONG_ROTATION_STATE(115),
+  NO_SPARE_LEFT(116),
+  UNKNOWN_SPARE(117),
+  SPARE_NOT_ELIGIBLE(118);
 
   private static final @Nullable ResultCode[] BY_NUMBER = new ResultCode[256];
 

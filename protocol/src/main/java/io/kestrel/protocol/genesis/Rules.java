@@ -89,6 +89,11 @@ public record Rules(int version) {
     return version >= V4;
   }
 
+  /** Returns whether regions have spares and a policy, by which they replace their voters. */
+  public boolean hasRotation() {
+    return version >= V6;
+  }
+
   public boolean hasIdRuns() {
     return version >= V4;
   }

@@ -77,7 +77,9 @@ final class ExecutionStage {
     statuses =
         links.createPort(
             "execution_statuses", StageId.EXECUTION, StageId.ORDERING, MAX_PENDING_SNAPSHOT_COUNT);
-    statusPublisher = new ExecutionStatusPublisher(sync, divergence, statuses);
+    statusPublisher =
+        new ExecutionStatusPublisher(
+            sync, divergence, new TransferProgressTracker(sync, state.ledger, peers), statuses);
   }
 
   /** Binds this stage's ports, adds its routes, and returns the part that ordering must start. */
@@ -86,7 +88,8 @@ final class ExecutionStage {
       OrderingStage ordering,
       GatedNetwork network,
       Consumer<ExecutionStatusPublisher.Status> onStatus) {
-    statuses.bind(onStatus);
+    statuses.bind(
+        onStatus.andThen(status -> ordering.rotation.setTransferProgress(status.progress())));
     LocalAgreement agreement = ordering.ownChain.agreement;
     PeerPublisher peerPublisher =
         new PeerPublisher(

@@ -5,6 +5,7 @@ import io.kestrel.core.divergence.DivergenceStatus;
 import io.kestrel.core.execution.ExecutionListener;
 import io.kestrel.core.execution.sync.StateSync;
 import io.kestrel.core.execution.sync.SyncStatus;
+import io.kestrel.core.membership.TransferProgress;
 import io.kestrel.core.stage.StagePort;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.Payload;
@@ -20,18 +21,23 @@ import org.jspecify.annotations.Nullable;
  * whose window then bounds it.
  */
 final class ExecutionStatusPublisher implements ExecutionListener {
-  record Status(SyncStatus sync, DivergenceStatus divergence) {}
+  record Status(SyncStatus sync, DivergenceStatus divergence, TransferProgress progress) {}
 
   private final StateSync sync;
   private final DivergenceMonitor divergence;
+  private final TransferProgressTracker progress;
   private final StagePort<Consumer<Status>> ordering;
   private @Nullable Status published;
   private boolean hasExecutedCommands;
 
   ExecutionStatusPublisher(
-      StateSync sync, DivergenceMonitor divergence, StagePort<Consumer<Status>> ordering) {
+      StateSync sync,
+      DivergenceMonitor divergence,
+      TransferProgressTracker progress,
+      StagePort<Consumer<Status>> ordering) {
     this.sync = sync;
     this.divergence = divergence;
+    this.progress = progress;
     this.ordering = ordering;
   }
 
@@ -61,7 +67,9 @@ final class ExecutionStatusPublisher implements ExecutionListener {
   }
 
   private void sendChangedStatus() {
-    Status status = new Status(sync.getStatus(), divergence.getStatus());
+    SyncStatus syncStatus = sync.getStatus();
+    Status status =
+        new Status(syncStatus, divergence.getStatus(), progress.sampleProgress(syncStatus));
     if (!status.equals(published)) {
       published = status;
       ordering.send(receiver -> receiver.accept(status));

@@ -9,6 +9,7 @@ import io.kestrel.core.health.SampleWindow;
 import io.kestrel.core.health.StoreStalls;
 import io.kestrel.core.membership.MembershipAgent;
 import io.kestrel.core.membership.ReadinessProver;
+import io.kestrel.core.membership.RotationAgent;
 import io.kestrel.core.replica.MessageDispatcher.Senders;
 import io.kestrel.core.runtime.AddressProber;
 import io.kestrel.core.runtime.Environment;
@@ -20,6 +21,8 @@ import io.kestrel.core.stage.StagePort;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.core.verification.IdIndexClient;
+import io.kestrel.ledger.ClusterState;
+import io.kestrel.ledger.PendingChange;
 import io.kestrel.protocol.batch.EncodedCommand;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
@@ -29,6 +32,7 @@ import java.util.function.BiConsumer;
 final class OrderingStage {
   final BatchExchange exchange;
   final MembershipAgent membership;
+  final RotationAgent rotation;
   final Ordering ownChain;
   final HealthMonitor health;
 
@@ -58,6 +62,15 @@ final class OrderingStage {
             state.directory,
             state.budgets,
             environment);
+    rotation =
+        new RotationAgent(
+            signing,
+            state.views,
+            state.chains,
+            state.directory,
+            storage.epochKeys(),
+            this::explainWait,
+            environment);
     membership =
         new MembershipAgent(
             signing,
@@ -69,6 +82,7 @@ final class OrderingStage {
             () -> state.log.writeVoteState(AgreementEngines.createInitialVoteState(), () -> {}),
             new ReadinessProver(
                 signing, state.chains, storage.epochKeys(), readiness, addressProber, environment),
+            rotation,
             storage,
             environment);
 
@@ -152,6 +166,7 @@ final class OrderingStage {
         Topic.EXCHANGE,
         Senders.KNOWN_PEERS,
         dropDuringLogBacklog(exchange::onMessage));
+    dispatcher.addRoute(StageId.ORDERING, Topic.ROTATION, Senders.OWN_CLUSTER, rotation::onMessage);
     dispatcher.addConnectionHandler(StageId.ORDERING, exchange::onPeerConnected);
     dispatcher.addDisconnectionHandler(StageId.ORDERING, ownChain.agreement::onPeerDisconnected);
     dispatcher.addDisconnectionHandler(StageId.ORDERING, readiness::onPeerDisconnected);
@@ -186,6 +201,10 @@ final class OrderingStage {
 
   boolean isReadyToVote() {
     return ownChain.agreement.isReadyToVote();
+  }
+
+  private String explainWait(ClusterState cluster, PendingChange change) {
+    return ownChain.epochChanges.explainWait(cluster, change);
   }
 
   private void submitCommand(EncodedCommand command) {

@@ -15,6 +15,8 @@ import io.kestrel.core.execution.sync.StateSync;
 import io.kestrel.core.execution.sync.SyncStatus;
 import io.kestrel.core.health.HostProbe;
 import io.kestrel.core.health.SampleWindow;
+import io.kestrel.core.membership.MembershipAgent;
+import io.kestrel.core.membership.RetirementStatus;
 import io.kestrel.core.merge.MergeProtocol;
 import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.runtime.AddressProber;
@@ -228,6 +230,11 @@ public final class Replica {
   /** If this replica leads its cluster, passes that role on without a timeout. */
   public void handOverLeadership() {
     ordering.ownChain.agreement.handOverLeadership();
+  }
+
+  /** See {@link MembershipAgent#followRetirement}. */
+  public RetirementStatus followRetirement(boolean submitsRequest) {
+    return ordering.membership.followRetirement(submitsRequest);
   }
 
   /** Starts passing on the leadership, the routes and the clients, before a planned stop. */

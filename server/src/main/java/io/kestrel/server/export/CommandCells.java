@@ -29,6 +29,7 @@ public final class CommandCells {
         switch (command.scope()) {
           case Scope.NetworkScope _ -> "network";
           case Scope.RegionScope region -> "region " + regionNames.apply(region.clusterId());
+          case Scope.AnyOperatorScope any -> "operator of " + regionNames.apply(any.clusterId());
           case Scope.ReplicaScope replica -> "replica of " + regionNames.apply(replica.clusterId());
         };
     return ",%s,%s,%s,%s,%s"

@@ -75,6 +75,7 @@ public final class ReplicaMetrics {
     // Voters report only to members, so any other replica would take them all for silent.
     if (status.ordering() != null && status.membership().role() != null) {
       HealthMetrics.addVoterMetrics(page, status.ordering(), status.health());
+      RotationMetrics.addMetrics(page, status.membership());
     }
     Map<String, Long> queueDepths = new TreeMap<>(status.queueDepths());
     queueDepths.put("replica_thread", threads.getThread(StageId.ORDERING).countQueuedEvents());

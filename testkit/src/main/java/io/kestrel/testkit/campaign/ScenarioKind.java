@@ -10,6 +10,8 @@ public enum ScenarioKind {
   FAULTS,
   OUTAGES,
   ROTATION,
+  /** Replacements by a rotation policy, with liars. */
+  SPARES,
   HANDOVER,
   IDENTITY,
   ARCHIVE,
@@ -35,6 +37,7 @@ public enum ScenarioKind {
       case FAULTS -> new RandomScenario(seed);
       case OUTAGES -> new OutageScenario(seed);
       case ROTATION -> new RotationScenario(seed);
+      case SPARES -> new SpareScenario(seed);
       case IDENTITY -> new IdentityScenario(seed);
       case HANDOVER -> new HandoverScenario(seed);
       case ARCHIVE -> new ArchiveScenario(seed);

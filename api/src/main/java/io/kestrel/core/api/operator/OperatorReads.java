@@ -12,6 +12,8 @@ import io.kestrel.ledger.LedgerView;
 import io.kestrel.ledger.MemberState;
 import io.kestrel.ledger.OperatorState;
 import io.kestrel.ledger.PendingChange;
+import io.kestrel.ledger.RotationState;
+import io.kestrel.ledger.Spare;
 import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.MemberStatus;
@@ -19,6 +21,7 @@ import io.kestrel.protocol.api.Membership;
 import io.kestrel.protocol.api.OperatorStatus;
 import io.kestrel.protocol.api.Operators;
 import io.kestrel.protocol.api.RequestedChange;
+import io.kestrel.protocol.api.RotationPool;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.command.RulesReport;
@@ -201,6 +204,10 @@ public final class OperatorReads {
     if (cluster.getSuccessorId() != ClusterState.NO_SUCCESSOR) {
       description.setSuccessorClusterId(cluster.getSuccessorId());
     }
+    if (cluster.getClusterId() == state.getClusterId()
+        && state.getLedger().getRules().hasRotation()) {
+      description.setRotation(describePool(cluster.getRotation()));
+    }
     cluster
         .getMembers()
         .forEach(member -> description.addMembers(describeMember(member, observations)));
@@ -219,6 +226,17 @@ public final class OperatorReads {
                   observedReason != null ? observedReason : cluster.explainWait(change)));
     }
     return description.build();
+  }
+
+  private static RotationPool describePool(RotationState rotation) {
+    RotationPool.Builder pool =
+        RotationPool.newBuilder().setNextSequence(rotation.getNextSequence());
+    for (Spare spare : rotation.getSpares()) {
+      pool.addSparesBuilder()
+          .setMember(FrameBytes.encode(spare.member()))
+          .setExpiryMillis(spare.expiryMillis());
+    }
+    return pool.build();
   }
 
   private static MemberStatus describeMember(
