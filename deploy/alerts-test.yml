@@ -178,3 +178,59 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 5m, exp_samples: []}
       - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 2h, exp_samples: [{value: 4}]}
+
+  - name: changes of members, policy and operators alert, unless only a liar reports them
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_members_checksum{region="lagos", instance="a"}', values: 1+1x29}
+      - {series: 'kestrel_members_checksum{region="lagos", instance="b"}', values: 1x9 2x19}
+      - {series: 'kestrel_members_checksum{region="lagos", instance="c"}', values: 1x9 2x19}
+      - {series: 'kestrel_operators_checksum{region="lagos", instance="a"}', values: 1+1x29}
+      - {series: 'kestrel_operators_checksum{region="lagos", instance="b"}', values: 1x9 2x19}
+      - {series: 'kestrel_operators_checksum{region="lagos", instance="c"}', values: 1x9 2x19}
+      - {series: 'kestrel_rotation_policy_checksum{region="lagos", instance="a"}', values: 1+1x29}
+      - {series: 'kestrel_rotation_policy_checksum{region="lagos", instance="b"}', values: 1x9 2x19}
+      - {series: 'kestrel_rotation_policy_checksum{region="lagos", instance="c"}', values: 1x9 2x19}
+      - {series: 'kestrel_rotation_paused{region="lagos", instance="a"}', values: 0x29}
+      - {series: 'kestrel_rotation_paused{region="lagos", instance="b"}', values: 0x29}
+      - {series: 'kestrel_rotation_paused{region="lagos", instance="c"}', values: 0x29}
+    alert_rule_test:
+      - {eval_time: 8m, alertname: KestrelMembersChanged, exp_alerts: []}
+      - {eval_time: 8m, alertname: KestrelOperatorsChanged, exp_alerts: []}
+      - {eval_time: 8m, alertname: KestrelRotationPolicyChanged, exp_alerts: []}
+      - eval_time: 11m
+        alertname: KestrelMembersChanged
+        exp_alerts:
+          - exp_labels: {region: lagos, severity: info}
+            exp_annotations: {summary: "The members or spares of lagos have changed. Run kestrel status."}
+      - eval_time: 11m
+        alertname: KestrelOperatorsChanged
+        exp_alerts:
+          - exp_labels: {region: lagos, severity: critical}
+            exp_annotations: {summary: "The operators of lagos or of the network have changed. Run kestrel operator list."}
+      - eval_time: 11m
+        alertname: KestrelRotationPolicyChanged
+        exp_alerts:
+          - exp_labels: {region: lagos, severity: warning}
+            exp_annotations: {summary: "The rotation of lagos has a new policy, or was paused or resumed."}
+
+  - name: a low pool alerts only under a policy, and a waiting change only while the epoch stands
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_rotation_policy_checksum{region="lagos", instance="a"}', values: 0x14 7x19}
+      - {series: 'kestrel_spares{region="lagos", instance="a"}', values: 1x34}
+      - {series: 'kestrel_waiting_changes{region="lagos", instance="a", reason="retirement"}', values: 1x34}
+      - {series: 'kestrel_epoch{region="lagos", instance="a"}', values: 0+1x14 14x19}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: KestrelSparePoolLow, exp_alerts: []}
+      - {eval_time: 14m, alertname: KestrelChangeStuck, exp_alerts: []}
+      - eval_time: 33m
+        alertname: KestrelSparePoolLow
+        exp_alerts:
+          - exp_labels: {region: lagos, severity: warning}
+            exp_annotations: {summary: "lagos has fewer than 2 spares, or no warm one. Run kestrel status."}
+      - eval_time: 33m
+        alertname: KestrelChangeStuck
+        exp_alerts:
+          - exp_labels: {region: lagos, severity: warning}
+            exp_annotations: {summary: "A change of the voters of lagos is stuck. kestrel status says why."}

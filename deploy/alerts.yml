@@ -108,6 +108,43 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} lacks history and fetches none."
+      - record: kestrel:rotation_enabled
+        expr: quantile by (region) (0.5, max by (region, instance) (kestrel_rotation_policy_checksum > bool 0)) > 0.5
+      - alert: KestrelSparePoolLow
+        expr: >-
+          (quantile by (region) (0.5, min by (region, instance) (kestrel_spares)) < 2
+          or quantile by (region) (0.5, min by (region, instance) (kestrel_warm_spares)) < 1)
+          and kestrel:rotation_enabled
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.region }} has fewer than 2 spares, or no warm one. Run kestrel status."
+      - alert: KestrelChangeStuck
+        # A busy region always has a change waiting, but its epoch advances.
+        expr: >-
+          quantile by (region) (0.5, sum by (region, instance) (kestrel_waiting_changes)) > 0.5
+          unless quantile by (region) (0.5, max by (region, instance) (changes(kestrel_epoch[5m]))) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A change of the voters of {{ $labels.region }} is stuck. kestrel status says why."
+      - alert: KestrelMembersChanged
+        expr: quantile by (region) (0.5, max by (region, instance) (changes(kestrel_members_checksum[5m]))) > 0.5
+        labels: {severity: info}
+        annotations:
+          summary: "The members or spares of {{ $labels.region }} have changed. Run kestrel status."
+      - alert: KestrelRotationPolicyChanged
+        expr: >-
+          quantile by (region) (0.5, max by (region, instance)
+          (changes(kestrel_rotation_policy_checksum[5m]) + changes(kestrel_rotation_paused[5m]))) > 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: "The rotation of {{ $labels.region }} has a new policy, or was paused or resumed."
+      - alert: KestrelOperatorsChanged
+        expr: quantile by (region) (0.5, max by (region, instance) (changes(kestrel_operators_checksum[5m]))) > 0.5
+        labels: {severity: critical}
+        annotations:
+          summary: "The operators of {{ $labels.region }} or of the network have changed. Run kestrel operator list."
       - alert: KestrelDiskFilling
         # The trend must have held three hours ago too, and a backfill's does not count.
         expr: >-

@@ -100,6 +100,13 @@ class GuideTest {
   }
 
   @Test
+  void followsGuideForRotation() throws IOException, InterruptedException {
+    assertThat(runOnOwnAddress("docs/rotation.md"))
+        .containsSubsequence(
+            "This machine may be switched off and wiped", "unreachable", "may be wiped");
+  }
+
+  @Test
   void followsRunbooks() throws IOException, InterruptedException {
     assertThat(runOnOwnAddress("docs/runbooks.md"))
         .containsSubsequence(

@@ -1,9 +1,11 @@
 package io.kestrel.cli.operator;
 
 import io.kestrel.client.CommandReceipt;
+import io.kestrel.client.Signer;
 import io.kestrel.client.admin.Administrator;
 import io.kestrel.client.admin.RequiredSigners;
 import io.kestrel.command.DurationConverter;
+import io.kestrel.command.key.KeyLocation;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RotationOperation;
 import io.kestrel.protocol.command.RotationPolicy;
@@ -11,6 +13,7 @@ import io.kestrel.protocol.command.Scope;
 import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,14 @@ public final class RotationCommand {
 
     private record Result(long position, String result) {}
 
+    @Option(
+        names = "--sign-with",
+        paramLabel = "KEY",
+        converter = KeyLocation.Converter.class,
+        description =
+            "The key file or PKCS#11 URI of an operator of the region. Default: the profile's key.")
+    private List<KeyLocation> keys = new ArrayList<>();
+
     @Mixin private OperatorOptions options;
 
     abstract Operation createOperation(OperatorSession session);
@@ -52,15 +63,16 @@ public final class RotationCommand {
                 List.of(createOperation(session)),
                 Administrator.DEFAULT_LIFETIME,
                 SEQUENCE_COUNT);
+        Signer signer = keys.isEmpty() ? session.getSigner() : keys.getFirst().openSigner();
         if (!RequiredSigners.create(administrator.getMembership(), command)
-            .containsKey(session.getSigner().getPublicKey())) {
+            .containsKey(signer.getPublicKey())) {
           throw new InputException(
-              "the profile has key=%s, expected an operator of region %s; see 'kestrel operator list'"
-                  .formatted(session.getSigner().getPublicKey(), session.getRegion()));
+              "key=%s, expected an operator of region %s; pass one with --sign-with KEY_FILE"
+                  .formatted(signer.getPublicKey(), session.getRegion()));
         }
         administrator.checkNewCommand(command);
         CommandReceipt receipt =
-            administrator.submitCommand(administrator.signCommand(command, session.getSigner()));
+            administrator.submitCommand(administrator.signCommand(command, signer));
         options.output.printOutcome(
             new Result(receipt.getPosition(), receipt.getResult().getName()),
             "Recorded at position " + receipt.getPosition() + ".");

@@ -178,7 +178,7 @@ public final class InitCommand implements Callable<Integer> {
                 replica.getMemberFile(),
                 firstVoter
                     ? "'kestrel genesis' or 'kestrel region add'"
-                    : "'kestrel member add' or 'kestrel member replace'",
+                    : "'kestrel spare approve', 'kestrel member add' or 'kestrel member replace'",
                 directory.resolve(genesisPath),
                 replica.getConfigurationFile()));
     return ExitCode.OK;

@@ -10,8 +10,10 @@ import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.ClusterStatus;
 import io.kestrel.ledger.MemberRole;
 import io.kestrel.ledger.MemberState;
+import io.kestrel.ledger.OperatorState;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.EncodedCommand;
+import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.crypto.SigningContext;
@@ -106,20 +108,38 @@ public final class MembershipAgent {
 
   public MembershipStatus getStatus() {
     MemberState member = findOwnState();
+    RotationStatus rotationStatus = rotation.getStatus();
     return new MembershipStatus(
         member == null ? null : member.getRole(),
         member == null ? 0 : member.getEpochKeys().size(),
         canBeSwitchedOff(member),
-        computeOperatorsChecksum(),
-        rotation.getStatus());
+        computeChecksum(streamOperators()),
+        computeChecksum(streamMembers()),
+        computeChecksum(Stream.ofNullable(rotationStatus.policy())),
+        rotationStatus);
   }
 
-  private long computeOperatorsChecksum() {
+  private Stream<Encodable> streamOperators() {
+    return Stream.of(Scope.NETWORK, new Scope.RegionScope(scope.clusterId()))
+        .flatMap(signers -> Stream.ofNullable(views.getLedger().findOperatorState(signers)))
+        .map(OperatorState::operators);
+  }
+
+  private Stream<Encodable> streamMembers() {
+    ClusterState cluster = views.getLedger().findCluster(scope.clusterId());
+    return cluster == null
+        ? Stream.empty()
+        : Stream.concat(
+            cluster.getMembers().stream()
+                .<Encodable>map(
+                    member ->
+                        writer -> writer.write(member.getMember()).writeEnum(member.getRole())),
+            cluster.getRotation().getSpares().stream());
+  }
+
+  private static long computeChecksum(Stream<Encodable> values) {
     CRC32C checksum = new CRC32C();
-    Stream.of(Scope.NETWORK, new Scope.RegionScope(scope.clusterId()))
-        .flatMap(
-            operatorScope -> Stream.ofNullable(views.getLedger().findOperatorState(operatorScope)))
-        .forEach(state -> checksum.update(state.operators().toBytes()));
+    values.forEach(value -> checksum.update(value.toBytes()));
     return checksum.getValue();
   }
 

@@ -10,10 +10,14 @@ import org.jspecify.annotations.Nullable;
  * @param registeredKeyCount its keys for future epochs
  * @param canBeSwitchedOff whether it has left, has erased its keys, and is needed by no successor
  * @param operatorsChecksum changes with the operators of the network or of its region
+ * @param membersChecksum changes with the members of its region, their roles, and the spares
+ * @param policyChecksum changes with the rotation policy, and is 0 without one
  */
 public record MembershipStatus(
     @Nullable MemberRole role,
     int registeredKeyCount,
     boolean canBeSwitchedOff,
     long operatorsChecksum,
+    long membersChecksum,
+    long policyChecksum,
     RotationStatus rotation) {}

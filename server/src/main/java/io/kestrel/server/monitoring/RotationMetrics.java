@@ -3,13 +3,11 @@ package io.kestrel.server.monitoring;
 import io.kestrel.core.membership.MembershipStatus;
 import io.kestrel.core.membership.RotationStatus;
 import io.kestrel.ledger.DepartureReason;
-import io.kestrel.protocol.command.RotationPolicy;
 import io.kestrel.support.MetricsPage;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 
 /** The metrics of the changes of members, policy and operators in a replica's region. */
 final class RotationMetrics {
@@ -17,7 +15,6 @@ final class RotationMetrics {
 
   static void addMetrics(MetricsPage page, MembershipStatus membership) {
     RotationStatus rotation = membership.rotation();
-    RotationPolicy policy = rotation.policy();
     page.addValue(
         "kestrel_operators_checksum",
         "Changes with the operators of the network or of this region.",
@@ -25,7 +22,11 @@ final class RotationMetrics {
     page.addValue(
         "kestrel_rotation_policy_checksum",
         "Changes with the rotation policy; 0 without one.",
-        policy == null ? 0 : computeChecksum(policy));
+        membership.policyChecksum());
+    page.addValue(
+        "kestrel_members_checksum",
+        "Changes with this region's members, their roles, and its spares.",
+        membership.membersChecksum());
     page.addFlag("kestrel_rotation_paused", "Whether rotation is paused.", rotation.paused());
     page.addValue("kestrel_spares", "The unused spares.", rotation.spareCount());
     page.addValue(
@@ -62,11 +63,5 @@ final class RotationMetrics {
     allLabels.forEach(label -> counts.put(label, 0L));
     rowLabels.forEach(label -> counts.merge(label, 1L, Long::sum));
     return counts;
-  }
-
-  private static long computeChecksum(RotationPolicy policy) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(policy.toBytes());
-    return checksum.getValue();
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.core.membership.RotationStatus;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.store.ReplicaStorage;
+import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.protocol.command.OperationType;
 import io.kestrel.protocol.command.RotationOperation;
 import io.kestrel.protocol.command.RotationPolicy;
@@ -16,6 +17,8 @@ import io.kestrel.testkit.campaign.ScenarioKind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -148,19 +151,25 @@ class SpareRotationTest {
     startNetwork(4);
     createHistory();
     SimulatedReplica slow = rotation.createSpare();
-    var cappedLink = SyncInterceptor.createCappedLink(4_000);
+    AtomicLong nextResponseNanos = new AtomicLong();
     interceptor.setRule(
         transmission -> {
-          if (transmission.receiver().equals(slow.getMember().identityKey())) {
-            cappedLink.accept(transmission);
-          } else {
+          long nowNanos = simulation.getEvents().getNowNanos();
+          if (!transmission.receiver().equals(slow.getMember().identityKey())
+              || !(transmission.getMessage() instanceof SyncResponse.Entries)) {
+            transmission.deliver();
+          } else if (nowNanos >= nextResponseNanos.get()) {
+            nextResponseNanos.set(nowNanos + TimeUnit.SECONDS.toNanos(8));
             transmission.deliver();
           }
         });
     slow.start();
-    rotation.approveSpares(List.of(slow));
-    rotation.waitUntilWarm(rotation.addSpares(1).getFirst());
-    rotation.runFor(SPARE_TIMEOUT.multipliedBy(2));
+    SimulatedReplica fast = rotation.createSpare();
+    installInterceptor(fast, interceptor);
+    fast.start();
+    rotation.approveSpares(List.of(slow, fast));
+    rotation.waitUntilWarm(fast);
+    rotation.runFor(SPARE_TIMEOUT.plusSeconds(15));
     assertThat(slow.getReplica().getStatus().sync().missingEntryCount()).isPositive();
     assertThat(rotation.isListed(slow)).isTrue();
 
