@@ -25,7 +25,7 @@ public sealed interface RotationOperation extends Operation {
     if (needsThreshold()) {
       return scope instanceof Scope.RegionScope;
     }
-    return this instanceof PauseRotation || this instanceof RevokeSpare
+    return (this instanceof PauseRotation || this instanceof RevokeSpare)
         ? scope instanceof Scope.AnyOperatorScope
         : scope instanceof Scope.ReplicaScope;
   }

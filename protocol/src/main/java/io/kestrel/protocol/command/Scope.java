@@ -24,13 +24,16 @@ public sealed interface Scope extends Encodable {
   /**
    * Returns whether its commands need a threshold of operators. Only their failures are entries.
    */
-  default boolean hasThreshold() {
-    return this instanceof NetworkScope || this instanceof RegionScope;
-  }
+  boolean hasThreshold();
 
   /** A threshold of the network's operators. */
   record NetworkScope() implements Scope {
     private static final int TAG = 1;
+
+    @Override
+    public boolean hasThreshold() {
+      return true;
+    }
 
     @Override
     public void encode(ByteWriter writer) {
@@ -41,6 +44,11 @@ public sealed interface Scope extends Encodable {
   /** A threshold of one region's operators. */
   record RegionScope(int clusterId) implements Scope {
     private static final int TAG = 2;
+
+    @Override
+    public boolean hasThreshold() {
+      return true;
+    }
 
     @Override
     public void encode(ByteWriter writer) {
@@ -56,6 +64,11 @@ public sealed interface Scope extends Encodable {
     private static final int TAG = 4;
 
     @Override
+    public boolean hasThreshold() {
+      return false;
+    }
+
+    @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(TAG).writeShort(clusterId);
     }
@@ -64,6 +77,11 @@ public sealed interface Scope extends Encodable {
   /** One member of a cluster, with its identity key. */
   record ReplicaScope(int clusterId, PublicKey identityKey) implements Scope {
     private static final int TAG = 3;
+
+    @Override
+    public boolean hasThreshold() {
+      return false;
+    }
 
     @Override
     public void encode(ByteWriter writer) {
