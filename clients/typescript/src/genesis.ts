@@ -28,6 +28,8 @@ interface GenesisTable {
   network_id: string;
   /** Absent before rules version 4. */
   rules_version?: number;
+  /** Region names; present only if some region is no acceptor. */
+  acceptors?: string[];
   /** Base64; present only after a recovery. */
   recovery?: string;
   snapshot_interval: { entries: number; ms: number };
@@ -92,7 +94,8 @@ function readRecovery(reader: ByteReader): Recovery {
 
 /** Reads an encoded genesis up to its recovery, and returns whether it has one. */
 function skipToRecovery(reader: ByteReader): boolean {
-  if (reader.readU8() < 3) {
+  const version = reader.readU8();
+  if (version < 3) {
     return false;
   }
   const readKeys = () => reader.readList(() => reader.readRaw(HASH_BYTES));
@@ -115,7 +118,11 @@ function skipToRecovery(reader: ByteReader): boolean {
     readOperators(),
     reader.readList(readVoter),
   ]);
-  return true;
+  if (version === 3) {
+    return true;
+  }
+  reader.readList(() => reader.readU16());
+  return reader.readU8() === 1;
 }
 
 /** Returns the API addresses in the text of a `bootstrap.txt`, for `seedAddresses`. */
@@ -168,7 +175,7 @@ function encodeGenesis(table: GenesisTable): Buffer {
     table.rules_version === undefined
       ? VERSION
       : Buffer.concat([
-          Buffer.of(table.recovery === undefined ? 2 : 3),
+          Buffer.of(table.acceptors !== undefined ? 4 : table.recovery === undefined ? 2 : 3),
           encodeUnsigned(table.rules_version, 2),
         ]),
     encodeString(table.name),
@@ -176,8 +183,21 @@ function encodeGenesis(table: GenesisTable): Buffer {
     encodeI64(BigInt(table.snapshot_interval.ms)),
     encodeOperators(table.operators),
     encodeList(regions),
+    encodeAcceptors(table),
     Buffer.from(table.recovery ?? "", "base64"),
   ]);
+}
+
+/** Encodes the fields that format version 4 has between the regions and the recovery. */
+function encodeAcceptors(table: GenesisTable): Buffer {
+  if (table.acceptors === undefined) {
+    return Buffer.alloc(0);
+  }
+  const names = table.acceptors;
+  const clusterIds = table.regions.flatMap((region, clusterId) =>
+    names.includes(region.name) ? [encodeUnsigned(clusterId, 2)] : [],
+  );
+  return Buffer.concat([encodeList(clusterIds), Buffer.of(table.recovery === undefined ? 0 : 1)]);
 }
 
 function encodeOperators(operators: OperatorsTable): Buffer {

@@ -54,6 +54,12 @@ public final class ClusterState {
   /** {@link Governance} encodes it too. */
   RotationState rotation = new RotationState();
 
+  /**
+   * The role in the next topology. It differs from that in the current one only inside the cut that
+   * changes it. {@link Governance} encodes it too.
+   */
+  boolean isAcceptor = true;
+
   final List<MemberState> members = new ArrayList<>();
   final List<PendingChange> pendingChanges = new ArrayList<>();
   final List<Decision> decisions = new ArrayList<>();
@@ -117,6 +123,7 @@ public final class ClusterState {
     copy.retirementPosition = retirementPosition;
     copy.history = history;
     copy.rotation = rotation.copy();
+    copy.isAcceptor = isAcceptor;
     members.forEach(member -> copy.members.add(member.copy()));
     copy.pendingChanges.addAll(pendingChanges);
     copy.decisions.addAll(decisions);
@@ -141,6 +148,11 @@ public final class ClusterState {
 
   public RotationState getRotation() {
     return rotation;
+  }
+
+  /** Returns the role of an active cluster, or the one that a pending cluster will have. */
+  public boolean isAcceptor() {
+    return isAcceptor;
   }
 
   public ClusterStatus getStatus() {

@@ -1,5 +1,6 @@
 package io.kestrel.ledger;
 
+import io.kestrel.protocol.command.AcceptorChange;
 import io.kestrel.protocol.command.ActivateRules;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.MemberOperation;
@@ -67,6 +68,9 @@ final class CommandExecution {
         checksConflicts ? SharedKeys.findError(governance, registry, command.operations()) : null;
     CommandError error = findFirstError(this::applyOperation);
     error = error != null ? error : sharedKey;
+    if (error == null && AcceptorChange.isRequestedBy(command.operations())) {
+      error = findFirstError(_ -> RegionRules.requireAcceptor(draft));
+    }
     if (error == null
         && checksConflicts
         && command.scope() instanceof Scope.RegionScope(int clusterId)) {

@@ -13,6 +13,7 @@ import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.GenesisCluster;
 import io.kestrel.protocol.genesis.OperatorSet;
 import io.kestrel.protocol.genesis.Rules;
+import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
 import java.util.ArrayList;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Governance {
   private static final int MAX_CLUSTER_COUNT = RegionOperation.MAX_CLUSTER_ID + 1;
+
+  /** Additions and retirements can still follow this network epoch. */
+  static final int MAX_ACCEPTOR_CHANGE_EPOCH = 1 << 16;
 
   private int rulesVersion;
   private OperatorState networkOperators;
@@ -58,6 +62,7 @@ final class Governance {
     for (Configuration configuration : genesis.getConfigurations()) {
       GenesisCluster cluster = genesis.getClusters().get(configuration.clusterId());
       clusters.add(ClusterState.createFromGenesis(cluster, configuration));
+      clusters.getLast().isAcceptor = genesis.getTopology().isAcceptor(configuration.clusterId());
     }
     return new Governance(
         genesis.getRulesVersion(),
@@ -74,7 +79,8 @@ final class Governance {
             OperatorState.decode(reader, formatVersion),
             reader.readList(
                 MAX_CLUSTER_COUNT, source -> ClusterState.decode(source, formatVersion)),
-            reader.readList(2 * MAX_CLUSTER_COUNT, NetworkEpoch::decode));
+            reader.readList(
+                MAX_ACCEPTOR_CHANGE_EPOCH + 2 * MAX_CLUSTER_COUNT, NetworkEpoch::decode));
     if (governance.certifiesRuns()) {
       governance.certifiedRuns = CertifiedRuns.decode(reader);
     }
@@ -83,6 +89,11 @@ final class Governance {
     }
     if (governance.getRules().hasRotation()) {
       governance.clusters.forEach(cluster -> cluster.rotation = RotationState.decode(reader));
+    }
+    if (governance.getRules().hasAcceptors()) {
+      governance.clusters.forEach(cluster -> cluster.isAcceptor = reader.readBoolean());
+      governance.networkEpochs.replaceAll(
+          epoch -> epoch.withAcceptors(Topology.readClusterIds(reader)));
     }
     return governance;
   }
@@ -126,6 +137,10 @@ final class Governance {
 
   List<NetworkEpoch> getNetworkEpochs() {
     return Collections.unmodifiableList(networkEpochs);
+  }
+
+  Topology getTopology() {
+    return networkEpochs.getLast().topology();
   }
 
   @Nullable ClusterState findCluster(int clusterId) {
@@ -274,6 +289,11 @@ final class Governance {
     }
     if (getRules().hasRotation()) {
       clusters.forEach(cluster -> writer.write(cluster.rotation));
+    }
+    if (getRules().hasAcceptors()) {
+      clusters.forEach(cluster -> writer.writeBoolean(cluster.isAcceptor));
+      networkEpochs.forEach(
+          epoch -> Topology.writeClusterIds(writer, epoch.topology().acceptorIds()));
     }
   }
 }

@@ -142,7 +142,7 @@ public final class Ledger extends LedgerReader {
     return registry.banks.getMoveCount();
   }
 
-  /** Ends a cut. Returns true if the set of clusters changed, which ends the network epoch. */
+  /** Ends a cut. Returns true if the topology changed, which ends the network epoch. */
   public boolean finishCut() {
     hasExpiryBacklog = cutExpiryCount == MAX_EXPIRIES_PER_CUT;
     cutExpiryCount = 0;

@@ -95,6 +95,6 @@ public final class LedgerSnapshot implements Encodable {
   }
 
   public Topology getTopology() {
-    return governance.getNetworkEpochs().getLast().topology();
+    return governance.getTopology();
   }
 }

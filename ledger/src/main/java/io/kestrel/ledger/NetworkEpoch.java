@@ -5,6 +5,7 @@ import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.genesis.ClusterSet;
 import io.kestrel.protocol.genesis.Topology;
+import java.util.List;
 
 /**
  * A topology and where it began. {@link Governance} encodes the roles, since only some rules have
@@ -17,6 +18,10 @@ public record NetworkEpoch(Topology topology, long startPosition) implements Enc
     ClusterSet clusters = ClusterSet.decode(reader);
     return new NetworkEpoch(
         new Topology(clusters.networkEpoch(), clusters.clusterIds()), reader.readLong());
+  }
+
+  NetworkEpoch withAcceptors(List<Integer> acceptorIds) {
+    return new NetworkEpoch(topology.withAcceptors(acceptorIds), startPosition);
   }
 
   @Override

@@ -12,7 +12,10 @@ import io.kestrel.protocol.membership.Configuration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Applies requests to change the set of clusters, and changes the topology at the end of a cut. */
+/**
+ * Applies requests to change the clusters or their roles, and changes the topology at the end of a
+ * cut.
+ */
 final class RegionRules {
   private RegionRules() {}
 
@@ -27,18 +30,35 @@ final class RegionRules {
       }
       case RegionOperation.RetireRegion(int clusterId, int successorId) ->
           retireRegion(draft, clusterId, successorId);
+      case RegionOperation.SetAcceptors selection -> setAcceptors(draft, selection);
+    }
+  }
+
+  /**
+   * Checks the result of all of a command's operations, since one may replace the last acceptor.
+   */
+  static void requireAcceptor(Governance draft) {
+    if (listNextAcceptorIds(draft).isEmpty()) {
+      throw new CommandRejection(
+          ResultCode.NO_ACCEPTOR_LEFT,
+          "none of acceptorIds=%s would remain; name new acceptors in the same command",
+          draft.getTopology().acceptorIds());
     }
   }
 
   static boolean isTopologyChangeDue(Governance governance) {
     return governance.getClusters().stream()
-        .anyMatch(cluster -> cluster.status == ClusterStatus.RETIRING || canActivate(cluster));
+        .anyMatch(
+            cluster ->
+                cluster.status == ClusterStatus.RETIRING
+                    || canActivate(cluster)
+                    || changesRole(governance, cluster));
   }
 
   /** Applies every due change in one new network epoch, and returns its entry. */
   static TopologyEntry changeTopology(
       Governance draft, BankTable banks, EntryOrigin origin, long position) {
-    Topology previous = draft.getNetworkEpochs().getLast().topology();
+    Topology previous = draft.getTopology();
     List<Integer> clusterIds = new ArrayList<>(previous.clusterIds());
     List<TopologyEntry.Addition> additions = new ArrayList<>();
     List<TopologyEntry.Retirement> retirements = new ArrayList<>();
@@ -52,7 +72,9 @@ final class RegionRules {
         clusterIds.remove(Integer.valueOf(clusterId));
       }
     }
-    Topology topology = new Topology(previous.networkEpoch() + 1, clusterIds);
+    Topology topology =
+        new Topology(previous.networkEpoch() + 1, clusterIds)
+            .withAcceptors(listNextAcceptorIds(draft));
     draft.addNetworkEpoch(new NetworkEpoch(topology, position));
     return new TopologyEntry(origin, ClusterSet.fromTopology(topology), additions, retirements);
   }
@@ -82,6 +104,7 @@ final class RegionRules {
         ChainHeights.MAX_CLUSTER_COUNT);
     add.operators().keys().forEach(key -> CommandRejection.requireValidKey(scheme, key));
     ClusterState cluster = draft.addCluster(add.name(), add.engineName(), add.operators());
+    cluster.isAcceptor = add.isAcceptor();
     add.members().forEach(member -> draft.admitLearner(scheme, cluster, member, position));
   }
 
@@ -101,6 +124,44 @@ final class RegionRules {
             other.getName());
       }
     }
+  }
+
+  private static void setAcceptors(Governance draft, RegionOperation.SetAcceptors selection) {
+    Topology current = draft.getTopology();
+    if (selection.networkEpoch() != current.networkEpoch()) {
+      throw new CommandRejection(
+          ResultCode.WRONG_NETWORK_EPOCH,
+          "networkEpoch=%d, expected %d; the regions or their roles have changed since it was"
+              + " proposed",
+          selection.networkEpoch(),
+          current.networkEpoch());
+    }
+    CommandRejection.requireCapacity(
+        "networkEpoch", current.networkEpoch() + 1L, Governance.MAX_ACCEPTOR_CHANGE_EPOCH);
+    selection
+        .clusterIds()
+        .forEach(clusterId -> draft.requireCluster(clusterId).requireStatus(ClusterStatus.ACTIVE));
+    if (current.withAcceptors(selection.clusterIds()).equals(current)) {
+      throw new CommandRejection(
+          ResultCode.ACCEPTORS_UNCHANGED,
+          "clusterIds=%s are the acceptors already",
+          selection.clusterIds());
+    }
+    for (int clusterId : current.clusterIds()) {
+      draft.editCluster(clusterId).isAcceptor = selection.clusterIds().contains(clusterId);
+    }
+  }
+
+  private static List<Integer> listNextAcceptorIds(Governance draft) {
+    return draft.getClusters().stream()
+        .filter(cluster -> cluster.status == ClusterStatus.ACTIVE && cluster.isAcceptor)
+        .map(ClusterState::getClusterId)
+        .toList();
+  }
+
+  private static boolean changesRole(Governance governance, ClusterState cluster) {
+    return cluster.status == ClusterStatus.ACTIVE
+        && cluster.isAcceptor != governance.getTopology().isAcceptor(cluster.getClusterId());
   }
 
   /** All must be complete: a new cluster has no other voter to check old IDs. */

@@ -28,7 +28,7 @@ final class RulesActivation {
     for (int clusterId : clusterIds) {
       requireQuorum(signing, draft.requireCluster(clusterId), activation);
     }
-    Topology topology = draft.getNetworkEpochs().getLast().topology();
+    Topology topology = draft.getTopology();
     if (!topology.hasMajority(clusterIds::contains)) {
       throw new CommandRejection(
           ResultCode.TOO_FEW_REPORTS,

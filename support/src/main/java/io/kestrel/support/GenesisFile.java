@@ -68,7 +68,8 @@ public final class GenesisFile {
   private static Genesis parseGenesis(TomlValue root) {
     int version = root.getChild("version").getInt(1, Genesis.VERSION);
     boolean hasRulesVersion = version > 1;
-    boolean hasRecovery = version > 2;
+    boolean hasAcceptors = version > 3;
+    boolean hasRecovery = version == 3 || (hasAcceptors && !root.getChild("recovery").isMissing());
     List<String> keys =
         new ArrayList<>(
             List.of("version", "name", "network_id", "snapshot_interval", "operators", "regions"));
@@ -77,6 +78,9 @@ public final class GenesisFile {
     }
     if (hasRecovery) {
       keys.addAll(List.of("recovery", OLD_NETWORK_KEY));
+    }
+    if (hasAcceptors) {
+      keys.add("acceptors");
     }
     root.requireKeysAmong(keys);
     try {
@@ -96,6 +100,13 @@ public final class GenesisFile {
                   operators,
                   clusters)
               : new Genesis(name, interval, operators, clusters);
+      if (hasAcceptors) {
+        genesis =
+            genesis.withAcceptors(
+                root.getChild("acceptors").getElements(1, clusters.size()).stream()
+                    .map(TomlValue::getString)
+                    .toList());
+      }
       if (hasRecovery) {
         genesis = genesis.withRecovery(parseRecovery(root.getChild("recovery")));
       }
@@ -119,6 +130,14 @@ public final class GenesisFile {
           "recovery: %s; use an unedited copy of the file".formatted(exception.getMessage()),
           exception);
     }
+  }
+
+  private static String formatAcceptors(Genesis genesis) {
+    return genesis.getTopology().hasNonAcceptors()
+        ? genesis.listAcceptorNames().stream()
+            .map(TomlValue::quote)
+            .collect(Collectors.joining(", ", "acceptors = [", "]\n"))
+        : "";
   }
 
   private static String formatRecovery(@Nullable Recovery recovery) {
@@ -203,7 +222,7 @@ public final class GenesisFile {
                 genesis.getNetworkId(),
                 genesis.getSnapshotInterval().entryCount(),
                 genesis.getSnapshotInterval().durationMillis(),
-                formatRecovery(genesis.findRecovery()),
+                formatAcceptors(genesis) + formatRecovery(genesis.findRecovery()),
                 formatOperators(genesis.getOperators())));
     for (GenesisCluster cluster : genesis.getClusters()) {
       text.append(

@@ -167,11 +167,11 @@ final class DepartureCheck {
             || (!departure.awaitsArchive() && isArchiveIntact.getAsBoolean()));
   }
 
-  /** A region that stores everything makes the archive irrelevant to {@code removals}. */
+  /** An acceptor that stores everything makes the archive irrelevant to {@code removals}. */
   private void pollFullRegions(List<Departure> removals) {
     if (getFloor() > 0
         && !removals.isEmpty()
-        && ledger.getTopology().clusterIds().stream()
+        && ledger.getTopology().acceptorIds().stream()
             .filter(id -> ledger.getClusters().get(id).getHistory().getRetentionFloor() == 0)
             .anyMatch(
                 id ->

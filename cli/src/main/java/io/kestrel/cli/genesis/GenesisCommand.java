@@ -49,7 +49,7 @@ import picocli.CommandLine.TypeConversionException;
       "%nExample:%n  kestrel genesis --name clearing --operator KEY1 --operator KEY2 members/*.toml"
     })
 public final class GenesisCommand implements Callable<Integer> {
-  private record Result(Path file, Hash networkId, List<String> regions) {}
+  private record Result(Path file, Hash networkId, List<String> regions, List<String> acceptors) {}
 
   @Option(
       names = "--name",
@@ -85,6 +85,13 @@ public final class GenesisCommand implements Callable<Integer> {
       description =
           "The regions that coordinate first. The others follow in the order of the files.")
   private List<String> preferredRegions = new ArrayList<>();
+
+  @Option(
+      names = "--acceptors",
+      split = ",",
+      paramLabel = "REGION",
+      description = "The regions that decide the order and count in a majority. Default: all.")
+  private List<String> acceptorNames = new ArrayList<>();
 
   @Option(
       names = "--engine",
@@ -130,7 +137,7 @@ public final class GenesisCommand implements Callable<Integer> {
       throw new InputException(exception);
     }
     GenesisFile.write(outputFile, genesis);
-    Table table = new Table("REGION", "VOTERS", "F", "ENGINE", "OPERATORS");
+    Table table = new Table("REGION", "VOTERS", "F", "ENGINE", "OPERATORS", "ACCEPTOR");
     for (GenesisCluster cluster : genesis.getClusters()) {
       int voterCount = cluster.voters().size();
       table.addRow(
@@ -138,11 +145,12 @@ public final class GenesisCommand implements Callable<Integer> {
           voterCount,
           Configuration.computeFaultTolerance(voterCount),
           cluster.engineName(),
-          cluster.operators().threshold() + " of " + cluster.operators().keys().size());
+          cluster.operators().threshold() + " of " + cluster.operators().keys().size(),
+          genesis.listAcceptorNames().contains(cluster.name()) ? "yes" : "no");
     }
     List<String> regions = genesis.getClusters().stream().map(GenesisCluster::name).toList();
     output.print(
-        new Result(outputFile, genesis.getNetworkId(), regions),
+        new Result(outputFile, genesis.getNetworkId(), regions, genesis.listAcceptorNames()),
         "Wrote %s with network ID %s.%n%n%s".formatted(outputFile, genesis.getNetworkId(), table));
     return ExitCode.OK;
   }
@@ -168,12 +176,19 @@ public final class GenesisCommand implements Callable<Integer> {
                   operators == null ? networkOperators : parseOperators(operators),
                   voters));
         });
-    return Genesis.create(
-        name,
-        Rules.LATEST,
-        new SnapshotInterval(snapshotEntryCount, snapshotMillis),
-        networkOperators,
-        clusters);
+    Genesis genesis =
+        Genesis.create(
+            name,
+            Rules.LATEST,
+            new SnapshotInterval(snapshotEntryCount, snapshotMillis),
+            networkOperators,
+            clusters);
+    if (acceptorNames.isEmpty()) {
+      return genesis;
+    }
+    requireAmong("--acceptors", acceptorNames, votersByRegion.keySet());
+    requireAmong("--preference", preferredRegions, acceptorNames);
+    return genesis.withAcceptors(acceptorNames);
   }
 
   private SequencedMap<String, List<GenesisVoter>> readVoters() {

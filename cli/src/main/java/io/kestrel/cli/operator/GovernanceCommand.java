@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
@@ -59,6 +60,11 @@ abstract class GovernanceCommand implements Callable<Integer> {
 
   abstract Operation createOperation(OperatorSession session) throws IOException;
 
+  /** Returns the operations that the command has after that of {@link #createOperation}. */
+  List<Operation> createFurtherOperations(OperatorSession session) {
+    return List.of();
+  }
+
   /** Returns whose signatures the command needs. */
   Scope getScope(OperatorSession session) {
     return Scope.NETWORK;
@@ -77,7 +83,7 @@ abstract class GovernanceCommand implements Callable<Integer> {
   public final Integer call() throws IOException, InterruptedException {
     try (OperatorSession session =
         new OperatorSession(options.readProfile(), options.timeout, allowsIncompleteHistory())) {
-      List<Operation> operations = List.of(createValidOperation(session));
+      List<Operation> operations = createValidOperations(session);
       Scope scope = getScope(session);
       Command command = createCommand(session, scope, operations);
       session.getAdministrator().checkNewCommand(ClusterIdCheck.removeClusterId(command));
@@ -134,9 +140,11 @@ abstract class GovernanceCommand implements Callable<Integer> {
     return command;
   }
 
-  private Operation createValidOperation(OperatorSession session) throws IOException {
+  private List<Operation> createValidOperations(OperatorSession session) throws IOException {
     try {
-      return createOperation(session);
+      return Stream.concat(
+              Stream.of(createOperation(session)), createFurtherOperations(session).stream())
+          .toList();
     } catch (IllegalArgumentException exception) {
       throw new InputException(exception);
     }

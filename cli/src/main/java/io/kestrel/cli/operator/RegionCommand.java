@@ -12,6 +12,7 @@ import io.kestrel.server.config.MemberFile;
 import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -24,13 +25,19 @@ import picocli.CommandLine.Parameters;
 /** {@code kestrel region}. */
 @Command(
     name = "region",
-    description = "List, add and retire regions.",
-    subcommands = {RegionCommand.Add.class, RegionCommand.Cancel.class, RegionCommand.Retire.class})
+    description = "List, add and retire regions, and choose the acceptors.",
+    subcommands = {
+      RegionCommand.Add.class,
+      RegionCommand.Cancel.class,
+      RegionCommand.Retire.class,
+      RegionCommand.SetAcceptors.class
+    })
 public final class RegionCommand {
   private record RegionRow(
       int clusterId,
       String name,
       String state,
+      boolean acceptor,
       long epoch,
       int memberCount,
       @Nullable Integer successorClusterId) {}
@@ -47,11 +54,18 @@ public final class RegionCommand {
               .map(RegionCommand::createRow)
               .toList();
     }
-    Table table = new Table("CLUSTER ID", "REGION", "STATE", "EPOCH", "MEMBERS", "SUCCESSOR ID");
+    Table table =
+        new Table("CLUSTER ID", "REGION", "STATE", "EPOCH", "MEMBERS", "ACCEPTOR", "SUCCESSOR ID");
     for (RegionRow row : rows) {
       Object successor = row.successorClusterId() == null ? "" : row.successorClusterId();
       table.addRow(
-          row.clusterId(), row.name(), row.state(), row.epoch(), row.memberCount(), successor);
+          row.clusterId(),
+          row.name(),
+          row.state(),
+          row.epoch(),
+          row.memberCount(),
+          row.acceptor() ? "yes" : "no",
+          successor);
     }
     options.output.print(rows, table.toString());
   }
@@ -61,6 +75,9 @@ public final class RegionCommand {
         cluster.getClusterId(),
         cluster.getName(),
         cluster.getState().name().replace("STATE_", "").toLowerCase(Locale.ROOT),
+        !cluster.getNonAcceptor()
+            && (cluster.getState() == ClusterMembership.State.STATE_ACTIVE
+                || cluster.getState() == ClusterMembership.State.STATE_PENDING),
         cluster.getEpoch(),
         cluster.getMembersCount(),
         cluster.getState() == ClusterMembership.State.STATE_RETIRED
@@ -97,6 +114,12 @@ public final class RegionCommand {
         paramLabel = "NAME",
         description = "The region's agreement protocol. Default: ${DEFAULT-VALUE}.")
     private String engineName = AgreementEngines.DEFAULT_NAME;
+
+    @Option(
+        names = "--non-acceptor",
+        description =
+            "The region serves its banks, but neither coordinates nor counts in a majority.")
+    private boolean isNonAcceptor;
 
     /** Is set by {@link #createOperation}, since a member file may be a pipe. */
     private @Nullable Integer addedClusterId;
@@ -136,7 +159,8 @@ public final class RegionCommand {
           engineName,
           operators.createOperatorSet(),
           members,
-          signsId ? addedClusterId : null);
+          signsId || isNonAcceptor ? addedClusterId : null,
+          !isNonAcceptor);
     }
   }
 
@@ -175,7 +199,19 @@ public final class RegionCommand {
         description = "The new home of its banks.")
     private String successorName;
 
+    @Option(
+        names = "--acceptors",
+        split = ",",
+        paramLabel = "NAME",
+        description = "All acceptors after the retirement. Default: the remaining ones.")
+    private List<String> acceptorNames = new ArrayList<>();
+
     @Mixin private IncompleteHistoryOption incompleteHistory;
+
+    @Override
+    List<Operation> createFurtherOperations(OperatorSession session) {
+      return acceptorNames.isEmpty() ? List.of() : List.of(selectAcceptors(session, acceptorNames));
+    }
 
     @Override
     boolean allowsIncompleteHistory() {
@@ -191,5 +227,37 @@ public final class RegionCommand {
       return new RegionOperation.RetireRegion(
           session.getClusterId(name), session.getClusterId(successorName));
     }
+  }
+
+  @Command(
+      name = "set-acceptors",
+      description = {
+        "Choose the regions that decide the order and count in a majority.",
+        "It returns once a majority of them stores the whole ledger."
+      },
+      footer =
+          "%nExample:%n  kestrel region set-acceptors frankfurt lagos singapore --profile"
+              + " operator.toml")
+  static final class SetAcceptors extends GovernanceCommand {
+    @Parameters(
+        arity = "1..*",
+        split = ",",
+        paramLabel = "NAME",
+        description = "Each region that is to be an acceptor.")
+    private List<String> names;
+
+    @Override
+    Operation createOperation(OperatorSession session) {
+      return selectAcceptors(session, names);
+    }
+  }
+
+  private static Operation selectAcceptors(OperatorSession session, List<String> names) {
+    if (names.stream().distinct().count() < names.size()) {
+      throw new InputException("acceptors=" + names + ", expected each region once");
+    }
+    return new RegionOperation.SetAcceptors(
+        session.getAdministrator().getMembership().getNetworkEpoch(),
+        names.stream().map(session::getClusterId).sorted().toList());
   }
 }

@@ -2,6 +2,7 @@ package io.kestrel.cli.operator;
 
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.ReplicaReport;
+import io.kestrel.client.admin.MembershipViews;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.DurationConverter;
 import io.kestrel.command.profile.ClientProfile;
@@ -9,6 +10,7 @@ import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Membership;
 import io.kestrel.protocol.genesis.GenesisCluster;
+import io.kestrel.protocol.genesis.Rules;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.support.GenesisFile;
 import java.time.Duration;
@@ -53,18 +55,39 @@ public final class StatusCommand implements Callable<Integer> {
    * @param isComplete false if regions may be missing from {@code statuses}
    * @param newerRegion a region that has executed a later set of regions, if any
    * @param isDisputed whether any voter reports a later set of regions
+   * @param view the membership that lists the regions, if they were taken from one
    */
   private record Poll(
       List<RegionStatus> statuses,
       boolean isComplete,
       @Nullable String newerRegion,
-      boolean isDisputed) {
+      boolean isDisputed,
+      @Nullable Membership view) {
     Poll(List<RegionStatus> statuses, boolean isComplete) {
-      this(statuses, isComplete, null, false);
+      this(statuses, isComplete, null, false, null);
     }
 
     boolean satisfies(Predicate<RegionStatus> condition) {
       return isComplete && statuses.stream().allMatch(condition);
+    }
+
+    Poll(List<RegionStatus> statuses, boolean isComplete, @Nullable Membership view) {
+      this(statuses, isComplete, null, false, view);
+    }
+
+    /** Earlier rules have no roles, and so no bound that a change renews. */
+    boolean awaitsLossBound() {
+      return view != null
+          && new Rules(view.getRulesVersion()).hasAcceptors()
+          && !view.getLossBoundRenewed();
+    }
+
+    /** Is empty while every region is an acceptor, and no change is under way. */
+    String describeLossBound() {
+      return view != null
+              && (awaitsLossBound() || MembershipViews.getTopology(view).hasNonAcceptors())
+          ? "\n\n" + MembershipViews.describeLossBound(view)
+          : "";
     }
 
     long computeConfirmedSize() {
@@ -74,7 +97,8 @@ public final class StatusCommand implements Callable<Integer> {
     Poll requireLedgerSize(long minLedgerSize) {
       return new Poll(
           statuses.stream().map(status -> status.requireLedgerSize(minLedgerSize)).toList(),
-          isComplete);
+          isComplete,
+          view);
     }
   }
 
@@ -85,7 +109,8 @@ public final class StatusCommand implements Callable<Integer> {
       paramLabel = "DURATION",
       converter = DurationConverter.class,
       description =
-          "Wait this long for every voter to vote and hold the whole ledger, or exit with 1.")
+          "Wait this long for every voter to vote and hold the whole ledger, and for the bound on"
+              + " losses to renew, or exit with 1.")
   private @Nullable Duration waitTimeout;
 
   @Override
@@ -127,13 +152,15 @@ public final class StatusCommand implements Callable<Integer> {
         poll = poll.requireLedgerSize(minLedgerSize);
         List<RegionStatus> statuses = poll.statuses();
         boolean succeeded =
-            poll.satisfies(waitTimeout == null ? RegionStatus::isReady : RegionStatus::isHealthy);
+            poll.satisfies(waitTimeout == null ? RegionStatus::isReady : RegionStatus::isHealthy)
+                && !(waitTimeout != null && poll.awaitsLossBound());
         boolean awaitsHistoryCheck =
             waitTimeout == null && poll.satisfies(RegionStatus::acceptsWrites);
         if (succeeded
             || System.nanoTime() - (awaitsHistoryCheck ? historyDeadlineNanos : deadlineNanos)
                 >= 0) {
-          options.output.print(statuses, RegionStatus.formatAll(statuses));
+          options.output.print(
+              statuses, RegionStatus.formatAll(statuses) + poll.describeLossBound());
           return succeeded ? ExitCode.OK : ExitCode.SOFTWARE;
         }
         if (System.nanoTime() - nextProgressNanos >= 0) {
@@ -160,7 +187,8 @@ public final class StatusCommand implements Callable<Integer> {
     OperatorSession.Listing current =
         sessions.getSession(homeRegion).readMembership(options.output);
     Poll confirmed = pollView(current.value(), homeRegion, sessions);
-    return new Poll(confirmed.statuses(), confirmed.isComplete() && !current.isStale());
+    return new Poll(
+        confirmed.statuses(), confirmed.isComplete() && !current.isStale(), confirmed.view());
   }
 
   private Poll pollView(Membership view, String homeRegion, RegionSessions sessions) {
@@ -184,7 +212,8 @@ public final class StatusCommand implements Callable<Integer> {
         newerRegion == null,
         newerRegion,
         statuses.stream()
-            .anyMatch(status -> status.countNetworkEpochsAfter(view.getNetworkEpoch()) > 0));
+            .anyMatch(status -> status.countNetworkEpochsAfter(view.getNetworkEpoch()) > 0),
+        view);
   }
 
   private Poll pollListedRegions(

@@ -15,6 +15,7 @@ import io.kestrel.protocol.command.MemberOperation.ReplaceMember;
 import io.kestrel.protocol.command.MemberOperation.SetMemberAddresses;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegionOperation.AddRegion;
+import io.kestrel.protocol.command.RegionOperation.SetAcceptors;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.genesis.OperatorSet;
 import io.kestrel.protocol.membership.Configuration;
@@ -67,6 +68,7 @@ public final class ChangeAssessor {
         .noneMatch(
             operation ->
                 operation instanceof AddRegion
+                    || operation instanceof SetAcceptors
                     || (operation instanceof MemberOperation
                         && !(operation instanceof MemberOperation.CancelChange)));
   }
@@ -83,9 +85,24 @@ public final class ChangeAssessor {
                     .orElse(new ChangeProgress(State.CANCELLED, "The region is retired.")));
       } else if (operation instanceof AddRegion addition) {
         progress = progress.combine(assessRegionAddition(addition));
+        if (progress.state() == State.COMPLETED
+            && MembershipViews.getTopology(membership.view()).hasNonAcceptors()) {
+          progress = progress.combine(assessLossBound());
+        }
+      } else if (operation instanceof SetAcceptors) {
+        progress = progress.combine(assessLossBound());
       }
     }
     return progress;
+  }
+
+  /** The renewal of a later network epoch covers the command's too. */
+  private ChangeProgress assessLossBound() {
+    boolean isRenewed = membership.view().getLossBoundRenewed();
+    return new ChangeProgress(
+        isRenewed ? State.COMPLETED : State.WAITING,
+        (isRenewed ? "The bound on losses has renewed. " : "")
+            + MembershipViews.describeLossBound(membership.view()));
   }
 
   private ChangeProgress assessMemberOperation(ClusterMembership cluster, Operation operation) {

@@ -5,6 +5,7 @@ import io.kestrel.ledger.CommandError;
 import io.kestrel.ledger.MemberState;
 import io.kestrel.ledger.RegistryView;
 import io.kestrel.protocol.batch.EncodedCommand;
+import io.kestrel.protocol.command.AcceptorChange;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.directory.DirectoryEntry;
 import io.kestrel.protocol.transfer.TransferKey;
@@ -60,10 +61,15 @@ public interface ApiToExecution {
   @Nullable List<String> confirmStoredHistory();
 
   /**
-   * Returns a check, for later calls on this stage, of whether a cluster other than {@code
-   * retiredIds} stores the history.
+   * Returns a check, for later calls on this stage, of {@link AcceptorChange#isHistoryConfirmed}.
    */
-  BooleanSupplier startRetirementPoll(List<Integer> retiredIds);
+  BooleanSupplier startHistoryPoll(AcceptorChange change);
+
+  /**
+   * Returns whether a majority of the acceptors has confirmed all earlier network epochs' entries.
+   * Otherwise it asks them.
+   */
+  boolean confirmLossBound();
 
   /** Replies once whether the cluster lacks IDs that a new bank would need. */
   void pollNewHome(int clusterId, Consumer<Boolean> reply);

@@ -78,10 +78,10 @@ public interface ApiToOrdering {
   Supplier<@Nullable DroppedCommand> startDropCheck(Command command);
 
   /**
-   * Returns a check, for later calls on this stage, that gives null once a majority of the clusters
-   * that {@code command} leaves have proved to be live, and the reason until then.
+   * Returns a check, for later calls on this stage, that gives null once a majority of the
+   * acceptors that {@code command} leaves have proved to be live, and the reason until then.
    */
-  Supplier<@Nullable String> startRetirementCheck(Command command);
+  Supplier<@Nullable String> startAcceptorCheck(Command command);
 
   /** Returns the clusters of the topology that have recently certified a batch. */
   Set<Integer> listLiveClusterIds();

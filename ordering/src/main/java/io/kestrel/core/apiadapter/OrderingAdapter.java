@@ -149,8 +149,8 @@ public final class OrderingAdapter implements ApiToOrdering {
   }
 
   @Override
-  public Supplier<@Nullable String> startRetirementCheck(Command command) {
-    return controlRecords.getLivenessCheck().startRetirementCheck(command);
+  public Supplier<@Nullable String> startAcceptorCheck(Command command) {
+    return controlRecords.getLivenessCheck().startAcceptorCheck(command);
   }
 
   @Override

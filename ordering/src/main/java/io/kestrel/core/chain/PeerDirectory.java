@@ -40,6 +40,9 @@ public final class PeerDirectory implements ChainListener {
 
   private static final double FACTOR_PER_CLUSTER = 0.4;
 
+  /** A non-acceptor has a batch in about this share of a large network's rounds. */
+  private static final double NON_ACCEPTOR_WEIGHT = 0.25;
+
   /** Keeps the default batch interval below the heartbeat interval. */
   private static final double MAX_CLUSTER_FACTOR = 40;
 
@@ -57,6 +60,7 @@ public final class PeerDirectory implements ChainListener {
   private PeerTable table = PeerTable.EMPTY;
   private long membershipVersion = -1;
   private double intervalFactor = 1;
+  private double roundFactor = 1;
   private boolean stale = true;
 
   /** Falls when a retired cluster's chain is pruned, which ends its voters' access. */
@@ -183,12 +187,26 @@ public final class PeerDirectory implements ChainListener {
     return Math.round(intervalNanos * intervalFactor);
   }
 
+  /** Does the same for the interval between cuts, which only the acceptors answer with a batch. */
+  public long scaleRoundInterval(long intervalNanos) {
+    refresh();
+    return Math.round(intervalNanos * roundFactor);
+  }
+
+  /** Does the same for the interval between the own cluster's batches. */
+  public long scaleBatchInterval(long intervalNanos) {
+    return acceptors.isNonAcceptor(chains.getOwnClusterId())
+        ? scaleInterval(intervalNanos)
+        : scaleRoundInterval(intervalNanos);
+  }
+
   /**
-   * Returns how many batches a chain makes in the time that {@code count} take in a small network.
+   * Returns how many batches an acceptor makes in the time that {@code count} take in a small
+   * network.
    */
   public int scaleBatchCount(int count) {
     refresh();
-    return (int) Math.ceil(count / intervalFactor);
+    return (int) Math.ceil(count / roundFactor);
   }
 
   public void recordEventLoopLag(long sampleNanos) {
@@ -311,15 +329,22 @@ public final class PeerDirectory implements ChainListener {
   }
 
   private void computeFactors() {
-    List<Integer> clusterIds = views.getLedger().getTopology().clusterIds();
-    int signatureCount =
-        clusterIds.stream()
-            .mapToInt(id -> views.getLedger().getConfiguration(id).getQuorumSize())
-            .sum();
+    intervalFactor = computeFactor(/* nonAcceptorWeight= */ 1);
+    roundFactor = computeFactor(NON_ACCEPTOR_WEIGHT);
+  }
+
+  private double computeFactor(double nonAcceptorWeight) {
+    double clusterCount = 0;
+    double signatureCount = 0;
+    for (int clusterId : acceptors.getTopology().clusterIds()) {
+      double weight = acceptors.isNonAcceptor(clusterId) ? nonAcceptorWeight : 1;
+      clusterCount += weight;
+      signatureCount += weight * views.getLedger().getConfiguration(clusterId).getQuorumSize();
+    }
     double signatureFactor = Math.max(1, signatureCount / BASE_SIGNATURE_COUNT);
     // A further cluster adds a batch to each round, and an import to every header.
-    double clusterFactor = 1 + (clusterIds.size() - BASE_CLUSTER_COUNT) * FACTOR_PER_CLUSTER;
-    intervalFactor = Math.max(Math.min(clusterFactor, MAX_CLUSTER_FACTOR), signatureFactor);
+    double clusterFactor = 1 + (clusterCount - BASE_CLUSTER_COUNT) * FACTOR_PER_CLUSTER;
+    return Math.max(Math.min(clusterFactor, MAX_CLUSTER_FACTOR), signatureFactor);
   }
 
   private List<PublicKey> selectRelays(int clusterId) {

@@ -21,6 +21,7 @@ import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.batch.RestartNonce;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.command.Command;
+import io.kestrel.protocol.command.RegionOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -51,6 +52,7 @@ public final class ControlRecordPool implements ChainListener {
   private final ViewHolder views;
   private final CommandSlots slots;
   private final LivenessCheck liveness;
+  private final AcceptorChangeGate acceptorChanges;
   private final StateCapacity stateCapacity;
   private final PeerDirectory directory;
   private final LeaderLocator leaderLocator;
@@ -76,6 +78,7 @@ public final class ControlRecordPool implements ChainListener {
       ChainStore chains,
       ViewHolder views,
       CommandSlots slots,
+      AcceptorChangeGate acceptorChanges,
       PeerDirectory directory,
       LeaderLocator leaderLocator,
       VerificationBudgets budgets,
@@ -84,6 +87,7 @@ public final class ControlRecordPool implements ChainListener {
     this.chains = chains;
     this.views = views;
     this.slots = slots;
+    this.acceptorChanges = acceptorChanges;
     this.liveness = new LivenessCheck(views, chains, directory, environment.scheduler());
     this.stateCapacity =
         new StateCapacity(
@@ -121,19 +125,22 @@ public final class ControlRecordPool implements ChainListener {
   }
 
   /**
-   * Returns whether a batch with {@code timestampMillis} may hold the command, as far as its expiry
-   * and {@link LivenessCheck} decide that. {@link StateCapacity} does not, since heaps differ.
+   * Returns whether a batch with {@code timestampMillis} may hold the command, as far as its
+   * expiry, {@link LivenessCheck} and {@link AcceptorChangeGate} decide that. {@link StateCapacity}
+   * does not, since heaps differ.
    */
   public boolean meetsPreconditions(EncodedCommand encoded, long timestampMillis) {
     Command command = CommandSlots.decodeCommand(encoded);
     return command != null
         && timestampMillis <= command.getMaxTimestampMillis()
-        && liveness.canOrder(command);
+        && liveness.canOrder(command)
+        && acceptorChanges.admitsCommand(encoded, command, chains.getChainTimeMillis());
   }
 
   /** Sets the task that runs whenever a record has arrived. */
   public void setChangeListener(Runnable listener) {
     changeListener = listener;
+    acceptorChanges.setChangeListener(listener);
   }
 
   /**
@@ -197,6 +204,8 @@ public final class ControlRecordPool implements ChainListener {
   /**
    * Defers each report that would activate a cluster. If only some voters hear from that cluster,
    * the report fails the view of each leader that does, and they replace each one that does not.
+   * The same holds for the polls of a change of acceptors, so that is dropped until its client
+   * repeats it.
    */
   public void onLeaderChanged() {
     for (EncodedCommand command : commands.listOldest(Integer.MAX_VALUE)) {
@@ -205,7 +214,12 @@ public final class ControlRecordPool implements ChainListener {
         deferredClusterIds.add(cluster.getClusterId());
       }
     }
-    commands.removeIf(this::isDeferredActivation);
+    commands.removeIf(command -> isDeferredActivation(command) || setsAcceptors(command));
+  }
+
+  private static boolean setsAcceptors(EncodedCommand command) {
+    return SignedCommand.fromEncodedCommand(command).command().operations().stream()
+        .anyMatch(RegionOperation.SetAcceptors.class::isInstance);
   }
 
   private boolean isDeferredActivation(EncodedCommand command) {
@@ -231,15 +245,21 @@ public final class ControlRecordPool implements ChainListener {
   public ControlMessage selectRecords(Chain chain, int networkEpoch) {
     return new ControlMessage(
         commands.listOldest(Payload.MAX_COMMAND_COUNT),
-        complaints.selectEffective(chain.getTip(), networkEpoch),
+        selectComplaints(chain, networkEpoch),
         nonces.listOldest(chain.getConfiguration().voters().size()));
+  }
+
+  private List<Complaint> selectComplaints(Chain chain, int networkEpoch) {
+    return directory.getAcceptors().isNonAcceptor(chain.getClusterId())
+        ? List.of()
+        : complaints.selectEffective(chain.getTip(), networkEpoch);
   }
 
   /** Returns when the oldest record that a batch should hold arrived, or {@link Long#MAX_VALUE}. */
   public long getOldestArrivalNanos(Chain chain) {
     int networkEpoch = views.getLedger().getTopology().networkEpoch();
     long arrivalNanos = Math.min(commands.getOldestArrivalNanos(), nonces.getOldestArrivalNanos());
-    return complaints.selectEffective(chain.getTip(), networkEpoch).isEmpty()
+    return selectComplaints(chain, networkEpoch).isEmpty()
         ? arrivalNanos
         : Math.min(arrivalNanos, complaints.getLastArrivalNanos());
   }
@@ -343,13 +363,7 @@ public final class ControlRecordPool implements ChainListener {
       if (commands.hasCapacityFor(command, sender)) {
         chargeSignatures(
             sender, Math.min(command.bytes().length / Signature.SIZE, OperatorSet.MAX_KEY_COUNT));
-        if (meetsPreconditions(command, chain.getTip().header().timestampMillis())
-            && isFirstForFreeSlot(command)
-            && !isForeignWithdrawal(command)
-            && !isDeferredActivation(command)) {
-          commands.add(command, sender, nowNanos);
-          stateCapacity.reserveGrowth(SignedCommand.fromEncodedCommand(command).command());
-        }
+        addCommand(sender, command);
       }
     }
     if (directory.isLocalPeer(sender)) {
@@ -365,6 +379,25 @@ public final class ControlRecordPool implements ChainListener {
       }
     }
     changeListener.run();
+  }
+
+  /**
+   * A command that waits for its poll arrives only afterwards, so that no leader is blamed for it.
+   */
+  private void addCommand(PublicKey sender, EncodedCommand encoded) {
+    Command command = CommandSlots.decodeCommand(encoded);
+    if (command == null || !commands.hasCapacityFor(encoded, sender)) {
+      return;
+    }
+    if (!meetsPreconditions(encoded, chains.getChainTimeMillis())) {
+      acceptorChanges.runWhenConfirmed(
+          encoded, command, chains.getChainTimeMillis(), () -> addCommand(sender, encoded));
+    } else if (isFirstForFreeSlot(encoded)
+        && !isForeignWithdrawal(encoded)
+        && !isDeferredActivation(encoded)) {
+      commands.add(encoded, sender, scheduler.getMonotonicNanos());
+      stateCapacity.reserveGrowth(command);
+    }
   }
 
   /** Otherwise a peer could have a correct leader order any number of variants of a command. */

@@ -7,12 +7,13 @@ import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.ClusterStatus;
 import io.kestrel.ledger.MemberState;
+import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.batch.CutId;
+import io.kestrel.protocol.command.AcceptorChange;
 import io.kestrel.protocol.command.ActivateRules;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Operation;
-import io.kestrel.protocol.command.RegionOperation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
@@ -21,16 +22,18 @@ import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The preconditions of commands that depend on who responds: a removal leaves a live quorum of
- * voters, a retirement leaves a live majority of clusters, a new cluster has a live quorum, and new
- * rules stop no live cluster. That is one replica's view and not ledger state, so each voter checks
- * it before it votes for a batch with the command.
+ * voters, a retirement or a change of roles leaves a live majority of acceptors, a new cluster has
+ * a live quorum, and new rules stop no live cluster. That is one replica's view and not ledger
+ * state, so each voter checks it before it votes for a batch with the command.
  */
 public final class LivenessCheck {
   /** A live cluster certifies several batches per second, even when idle. */
@@ -78,32 +81,36 @@ public final class LivenessCheck {
     if (command.scope() instanceof Scope.ReplicaScope scope) {
       return findLastReportRefusal(scope);
     }
-    String refusal = findRetirementRefusal(command, this::isLive);
+    String refusal = findAcceptorRefusal(command, this::isLive);
     return refusal != null ? refusal : findActivationRefusal(command);
   }
 
   /**
-   * Returns a check that gives null once a majority of the clusters that a retirement leaves have
-   * accepted a cut that is unknown now, and the reason until then. {@link #findRefusal} alone still
-   * counts a cluster that has just failed. The own cluster proves itself by ordering the command.
+   * Returns a check that gives null once a majority of the acceptors that {@code command} leaves
+   * have given a new sign of life, and the reason until then. {@link #findRefusal} alone still
+   * counts a cluster that has just failed. A current acceptor must accept a cut that is unknown
+   * now, and another cluster make a batch after the one that may be in flight. The own cluster
+   * proves itself by ordering the command.
    */
-  public Supplier<@Nullable String> startRetirementCheck(Command command) {
+  public Supplier<@Nullable String> startAcceptorCheck(Command command) {
     CutId newestCut =
         chains.getChains().stream()
             .map(LivenessCheck::getAcceptedCut)
             .reduce(CutId.GENESIS, CutId::selectLater);
+    ChainHeights heights =
+        ChainHeights.create(
+            chains.getChains().stream()
+                .collect(
+                    Collectors.toMap(
+                        Chain::getClusterId, Chain::getHeight, Math::max, TreeMap::new)));
     return () ->
-        findRetirementRefusal(
+        findAcceptorRefusal(
             command,
             clusterId ->
                 clusterId == chains.getOwnClusterId()
-                    || getAcceptedCut(chains.getChain(clusterId)).isAfter(newestCut));
-  }
-
-  public static List<Integer> listRetiredIds(Command command) {
-    return listOperations(command, RegionOperation.RetireRegion.class).stream()
-        .map(RegionOperation.RetireRegion::clusterId)
-        .toList();
+                    || (directory.getAcceptors().isNonAcceptor(clusterId)
+                        ? chains.getHeight(clusterId) > heights.getHeight(clusterId) + 1
+                        : getAcceptedCut(chains.getChain(clusterId)).isAfter(newestCut)));
   }
 
   private static CutId getAcceptedCut(Chain chain) {
@@ -188,28 +195,29 @@ public final class LivenessCheck {
         || member.getIdentityKey().equals(author.identityKey());
   }
 
-  private @Nullable String findRetirementRefusal(Command command, Predicate<Integer> isLive) {
-    List<Integer> retiredIds = listRetiredIds(command);
-    if (retiredIds.isEmpty()) {
+  private @Nullable String findAcceptorRefusal(Command command, IntPredicate isLive) {
+    AcceptorChange change = AcceptorChange.derive(views.getLedger().getTopology(), command);
+    if (change == null) {
       return null;
     }
-    // An earlier command that has yet to execute may retire another cluster.
+    if (change.selection() != null
+        && change.selection().networkEpoch() > change.previous().networkEpoch()) {
+      return "set_acceptors has networkEpoch=%d, expected %d"
+          .formatted(change.selection().networkEpoch(), change.previous().networkEpoch());
+    }
+    // An earlier command that has yet to execute may change the acceptors too.
     long nextSequence =
         Objects.requireNonNull(views.getLedger().findOperatorState(Scope.NETWORK)).nextSequence();
     if (command.sequence() > nextSequence) {
-      return "the retirement has sequence=%d, expected %d"
+      return "the change of regions has sequence=%d, expected %d"
           .formatted(command.sequence(), nextSequence);
     }
-    List<Integer> remaining = new ArrayList<>(views.getLedger().getTopology().clusterIds());
-    remaining.removeAll(retiredIds);
-    long liveCount = remaining.stream().filter(isLive).count();
-    int majority =
-        new Topology(views.getLedger().getTopology().networkEpoch() + 1, remaining)
-            .getMajoritySize();
-    return liveCount >= majority
+    Topology next = change.next();
+    int liveCount = next.countAcceptors(isLive);
+    return liveCount >= next.getMajoritySize()
         ? null
-        : "retiring clusterIds=%s would leave liveClusterCount=%d, expected at least majority=%d; restore the other regions first"
-            .formatted(retiredIds, liveCount, majority);
+        : "the command would leave acceptorIds=%s with liveClusterCount=%d, expected at least majority=%d; restore the other regions first"
+            .formatted(next.acceptorIds(), liveCount, next.getMajoritySize());
   }
 
   private @Nullable String findActivationRefusal(Command command) {

@@ -30,6 +30,9 @@ final class ExchangeTiming {
   /** A cut usually lists a batch's hash within this many batch intervals of its arrival. */
   private static final int PROOF_INTERVAL_COUNT = 6;
 
+  /** Exceeds the detour through the coordinator, with the wait for a heartbeat's cut. */
+  private static final long NON_ACCEPTOR_PROOF_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+
   private static final long MAX_CUT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
   private static final long MAX_LAG_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int CUT_SMOOTHING_COUNT = 8;
@@ -84,9 +87,26 @@ final class ExchangeTiming {
     if (clockAgeNanos < maxAgeNanos) {
       return true;
     }
+    if (directory.getAcceptors().isFromNonAcceptor(header)) {
+      return isNewestInRecentCut(header);
+    }
     long importAgeNanos = getOwnImportAgeNanos(header);
     boolean isTimestampRefuted = clockAgeNanos - policy.leaseNanos() / 2 > importAgeNanos;
     return importAgeNanos < maxAgeNanos + (isTimestampRefuted ? policy.leaseNanos() / 2 : 0);
+  }
+
+  /** A non-acceptor's header imports nothing, so only the cuts can refute its timestamp. */
+  private boolean isNewestInRecentCut(BatchHeader header) {
+    Chain chain = chains.getChain(header.clusterId());
+    long ageNanos = scheduler.getMonotonicNanos() - chain.getLastLink().getArrivalNanos();
+    MergeFields current = directory.getAcceptors().findCurrentFields();
+    BatchHeader cut = current == null ? null : chains.findCutHeader(current.acceptedCut());
+    return ageNanos < policy.leaseNanos() / 2 + policy.jitterNanos()
+        && cut != null
+        && cut.merge().networkEpoch() == header.merge().networkEpoch()
+        && isRecent(cut)
+        && cut.getCoveredHeight(header.clusterId()) <= header.height()
+        && !chain.isReturning(scheduler.getMonotonicNanos());
   }
 
   /** Returns the age of the own batch that {@code header} imports, or {@link Long#MAX_VALUE}. */
@@ -134,7 +154,8 @@ final class ExchangeTiming {
 
   /** Returns how many batches of one chain a replica may lack before it counts as lagging. */
   int getMaxLagBatchCount() {
-    long intervalNanos = Math.max(cutIntervalNanos, directory.scaleInterval(BASE_INTERVAL_NANOS));
+    long intervalNanos =
+        Math.max(cutIntervalNanos, directory.scaleRoundInterval(BASE_INTERVAL_NANOS));
     return (int) Math.max(Lease.MIN_WINDOW_BATCH_COUNT, MAX_LAG_NANOS / intervalNanos);
   }
 
@@ -150,6 +171,9 @@ final class ExchangeTiming {
 
   /** Returns the longest time for which the batch with {@code header} waits for a proof by hash. */
   long getProofTimeoutNanos(BatchHeader header) {
+    if (directory.getAcceptors().isFromNonAcceptor(header) && !chains.isCoordinating()) {
+      return NON_ACCEPTOR_PROOF_NANOS;
+    }
     long intervalNanos = getSpreadDelayNanos(header);
     return Math.clamp(
         policy.getRenewalNanos(),

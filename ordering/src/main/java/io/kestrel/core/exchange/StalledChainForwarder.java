@@ -17,7 +17,7 @@ import java.util.Map;
  * need a round trip to fetch what the next cut covers.
  */
 final class StalledChainForwarder {
-  /** A live cluster accepts each cut in a batch, so it has stalled once it skips this many. */
+  /** A live acceptor accepts each cut in a batch, so it has stalled once it skips this many. */
   private static final int SKIPPED_CUT_COUNT = 2;
 
   private static final int MAX_FORWARDED_BYTES = 256 << 10;
@@ -48,7 +48,9 @@ final class StalledChainForwarder {
     for (Chain chain : chains.getChains()) {
       long arrivalNanos = chain.getLastLink().getArrivalNanos();
       // The subscribers have fetched an older batch by now.
-      if (arrivalNanos < stallNanos && arrivalNanos > nowNanos - policy.getRenewalNanos()) {
+      if (!directory.getAcceptors().isNonAcceptor(chain.getClusterId())
+          && arrivalNanos < stallNanos
+          && arrivalNanos > nowNanos - policy.getRenewalNanos()) {
         forwardLastBatches(chain, arrivalNanos - policy.jitterNanos(), subscribers);
       }
     }

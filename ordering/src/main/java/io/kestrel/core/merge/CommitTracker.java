@@ -14,8 +14,8 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * Finds committed cuts. The cut at height h of term t is committed once a majority of clusters have
- * each certified a header that accepts a cut of term t at height h or above; its ancestors are
+ * Finds committed cuts. The cut at height h of term t is committed once a majority of the acceptors
+ * have each certified a header that accepts a cut of term t at height h or above; its ancestors are
  * committed with it.
  */
 final class CommitTracker {

@@ -48,6 +48,9 @@ public final class CutDispatcher implements ChainListener {
 
   private static final long OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** The default heartbeat, within which a correct coordinator imports any batch. */
+  private static final long OMISSION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private record InFlightCut(CutId id, long sizeBytes, boolean hasCommands) {}
 
   /** A call of {@link #executeHeldCuts}, which ends once {@code lastHeldCut} has executed. */
@@ -108,12 +111,13 @@ public final class CutDispatcher implements ChainListener {
 
   /** Returns the age of the own chain's oldest batch that no committed cut covers, or 0. */
   public long getUncommittedNanos() {
-    return getAgeOfChildNanos(getCommittedHeight(chains.getOwnClusterId()));
+    return getAgeOfChildNanos(chains.findOwnChain(), getCommittedHeight(chains.getOwnClusterId()));
   }
 
   /** Returns the age of the own chain's oldest certified batch that has not executed, or 0. */
   public long getUnexecutedNanos() {
-    return getAgeOfChildNanos(views.getExecutedHeight(chains.getOwnClusterId()));
+    return getAgeOfChildNanos(
+        chains.findOwnChain(), views.getExecutedHeight(chains.getOwnClusterId()));
   }
 
   /**
@@ -142,6 +146,15 @@ public final class CutDispatcher implements ChainListener {
   /** Returns whether {@code chain} resumes after an absence, while cuts commit without it. */
   boolean isReturning(Chain chain) {
     return chain.isReturning(scheduler.getMonotonicNanos()) && !isOwnChainOverdue();
+  }
+
+  /** Returns whether the chain has a batch that the coordinator should have imported by now. */
+  boolean isOmitted(int clusterId, int coordinatorId) {
+    long coveredHeight =
+        chains.getChain(coordinatorId).getTip().header().getCoveredHeight(clusterId);
+    return getAgeOfChildNanos(
+            chains.getChain(clusterId), Math.max(coveredHeight, getCommittedHeight(clusterId)))
+        > OMISSION_NANOS;
   }
 
   /** See {@link ChainControl#executeHeldCuts}. */
@@ -222,8 +235,7 @@ public final class CutDispatcher implements ChainListener {
     }
   }
 
-  private long getAgeOfChildNanos(long height) {
-    Chain chain = chains.findOwnChain();
+  private long getAgeOfChildNanos(@Nullable Chain chain, long height) {
     return chain != null && chain.holdsHeight(height + 1)
         ? scheduler.getMonotonicNanos() - chain.getLink(height + 1).getArrivalNanos()
         : 0;

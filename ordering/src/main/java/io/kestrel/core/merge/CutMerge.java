@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Orders the chains by the coordinator's batches that a majority of clusters has accepted. */
+/** Orders the chains by the coordinator's batches that a majority of the acceptors has accepted. */
 public final class CutMerge implements MergeProtocol {
   private final ViewHolder views;
   private final ImportRules importRules;

@@ -13,19 +13,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 
 /**
- * The rule that makes a cut self-contained: a header imports, of each chain, at least what its
- * parent did and what each imported header does. A cluster that accepts a cut therefore holds every
- * batch that the cut covers.
+ * The rule that makes a cut self-contained: an acceptor's header imports, of each chain, at least
+ * what its parent did and what each imported header does. A cluster that accepts a cut therefore
+ * holds every batch that the cut covers. A non-acceptor's header imports nothing.
  */
 public final class ImportRules {
-  /** After an outage, a cluster continues its old time until its voters have compared clocks. */
-  private static final long CLOCK_AGREEMENT_MILLIS = 2_000;
-
-  /** Leaves time for both clusters' heartbeats and a round trip, also when CPU is short. */
-  private static final long MAX_IMPORT_AGE_MILLIS = 10_000;
 
   private final ChainStore chains;
 
@@ -50,7 +44,7 @@ public final class ImportRules {
   public long findImportableHeight(Chain chain, long minHeight, Topology topology) {
     long low = minHeight;
     long high = chain.getHeight();
-    // Imports and network epochs never decrease along a chain; the tip usually qualifies.
+    // The tip usually qualifies. Imports fall at a demotion, so the search may miss a higher one.
     for (long probe = high; low < high; probe = (low + high + 1) >>> 1) {
       BatchHeader header = chain.getHeader(probe);
       if (header.merge().networkEpoch() <= topology.networkEpoch()
@@ -127,68 +121,18 @@ public final class ImportRules {
   }
 
   /**
-   * Returns whether a batch of {@code clusterId} may hold requests. A cut's day is that of a
-   * majority of its chains, so a majority of the batch's imports must have reached the batch's day.
-   * A chain also counts if it has followed this one for a while without reaching that day, since
-   * the clocks then differ.
-   */
-  public boolean importsCurrentDay(int clusterId, long timestampMillis, ChainHeights imports) {
-    long dayStartMillis = TimeUnit.DAYS.toMillis(TimeUnit.MILLISECONDS.toDays(timestampMillis));
-    long recentMillis = Math.max(dayStartMillis, timestampMillis - MAX_IMPORT_AGE_MILLIS);
-    int currentCount = 1;
-    int startedCount = 1;
-    for (int index = 0; index < imports.getCount(); index++) {
-      int otherId = imports.getClusterIdAt(index);
-      startedCount += imports.getHeightAt(index) > 0 ? 1 : 0;
-      if (getHeldHeader(otherId, imports.getHeightAt(index)).timestampMillis() >= dayStartMillis
-          || findFollowedMillis(clusterId, otherId, timestampMillis - CLOCK_AGREEMENT_MILLIS)
-              >= recentMillis) {
-        currentCount++;
-      }
-    }
-    int majoritySize = (imports.getCount() + 1) / 2 + 1;
-    // A new network has no earlier day.
-    boolean isNewNetwork =
-        startedCount < majoritySize
-            && chains.getChain(clusterId).getTip().header().merge().networkEpoch() == 0;
-    return currentCount >= majoritySize || isNewNetwork;
-  }
-
-  /**
-   * Returns the timestamp up to which {@code otherId} had imported a chain, as that chain knew at
-   * {@code atMillis}.
-   */
-  private long findFollowedMillis(int clusterId, int otherId, long atMillis) {
-    Chain chain = chains.getChain(clusterId);
-    long low = chain.getBaseHeight();
-    long high = chain.getHeight();
-    while (low < high) {
-      long probe = (low + high + 1) >>> 1;
-      if (chain.getHeader(probe).timestampMillis() <= atMillis) {
-        low = probe;
-      } else {
-        high = probe - 1;
-      }
-    }
-    BatchHeader other = getHeldHeader(otherId, chain.getHeader(low).imports().getHeight(otherId));
-    return getHeldHeader(clusterId, other.imports().getHeight(clusterId)).timestampMillis();
-  }
-
-  private BatchHeader getHeldHeader(int clusterId, long height) {
-    Chain chain = chains.getChain(clusterId);
-    return chain.getHeader(Math.clamp(height, chain.getBaseHeight(), chain.getHeight()));
-  }
-
-  /**
    * Checks the imports of {@code header}, of which {@link #holdsImports} is true.
    *
    * @throws VerificationException if they break the rule, or lie below this replica's snapshot
    */
   public void verifyImports(BatchHeader header, BatchHeader parent, Topology topology) {
     ChainHeights imports = header.imports();
-    if (imports.getCount() != topology.clusterIds().size() - 1) {
+    int expectedCount =
+        topology.isAcceptor(header.clusterId()) ? topology.clusterIds().size() - 1 : 0;
+    if (imports.getCount() != expectedCount) {
       throw new VerificationException(
-          "imports=%s, expected the other chains of %s".formatted(imports, topology));
+          "imports=%s, expected %d of the chains of %s"
+              .formatted(imports, expectedCount, topology));
     }
     for (int index = 0; index < imports.getCount(); index++) {
       int clusterId = imports.getClusterIdAt(index);

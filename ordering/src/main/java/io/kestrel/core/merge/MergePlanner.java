@@ -8,6 +8,7 @@ import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.batch.MergeFields;
 import io.kestrel.protocol.genesis.Topology;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * while no term changes, a batch imports only the newest cut; the other chains are imported once
  * per heartbeat, which shows the other clusters that this one is healthy. A chain that returns
  * after an absence is left to the coordinator, which imports its backlog in parts.
+ *
+ * <p>A non-acceptor imports nothing. Its own chain is left to the coordinator too, unless the cuts
+ * omit it: it cannot complain, but the coordinator must import whoever has imported it.
  */
 final class MergePlanner {
   /** At the default interval this is about 5 MB/s, which a new route carries at once. */
@@ -58,12 +62,26 @@ final class MergePlanner {
         || !importRules.holdsImports(parent, topology)) {
       return null;
     }
+    if (!topology.isAcceptor(parent.clusterId())) {
+      MergeFields merge =
+          MergeRules.computeFields(
+              parent,
+              topology,
+              views.getNetworkEpochStart(),
+              List.of(),
+              0,
+              /* isRequestExpired= */ false);
+      return new MergePlan(
+          ChainHeights.EMPTY, merge, changesTerm(parent.merge(), merge), /* full= */ true);
+    }
     MergePlan full = createPlan(parent, topology, complainedTerm, _ -> true);
     MergeFields merge = full.merge();
     int coordinatorId = topology.getCoordinatorId(merge.term());
     if (coordinatorId == parent.clusterId()
         || changesTerm(parent.merge(), merge)
-        || (importAll && chains.getChains().stream().noneMatch(dispatcher::isReturning))) {
+        || (importAll
+            && !topology.hasNonAcceptors()
+            && chains.getChains().stream().noneMatch(dispatcher::isReturning))) {
       return full;
     }
     return createPlan(
@@ -72,7 +90,10 @@ final class MergePlanner {
         complainedTerm,
         clusterId ->
             clusterId == coordinatorId
-                || (importAll && !dispatcher.isReturning(chains.getChain(clusterId))));
+                || (importAll
+                    && !dispatcher.isReturning(chains.getChain(clusterId))
+                    && (topology.isAcceptor(clusterId)
+                        || dispatcher.isOmitted(clusterId, coordinatorId))));
   }
 
   private MergePlan createPlan(
@@ -90,7 +111,7 @@ final class MergePlanner {
           height =
               parent.isCut() ? limitBacklog(chain, height, importableHeight) : importableHeight;
           leavesBacklog |= height < importableHeight;
-        } else if (!dispatcher.isReturning(chain)) {
+        } else if (topology.isAcceptor(clusterId) && !dispatcher.isReturning(chain)) {
           full = false;
         }
         heights.put(clusterId, height);

@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Outside the coordinator, a batch that accepts a new cut may come early and one that only
  * carries requests comes late. The cluster so falls into step with the arriving cuts, and its
- * acceptance waits for no timer.
+ * acceptance waits for no timer. A non-acceptor makes a batch only for its own records and reads,
+ * its heartbeat, and a new network epoch.
  */
 public final class BatchBuilder {
   /** Exceeds the most that commands take. The last request may extend beyond it. */
@@ -64,14 +65,12 @@ public final class BatchBuilder {
   private final ImportRules importRules;
   private final MergeProtocol protocol;
   private final BatchPacer pacer;
+  private final DayGate dayGate;
   private @Nullable Hash proposedHash;
   private long lastBuildNanos;
   private long lastFullImportNanos;
   private boolean followingCuts;
   private boolean wasLastBatchFull;
-
-  /** Whether the last batch could hold no request; see {@link ImportRules#importsCurrentDay}. */
-  private boolean requestsDeferred;
 
   /** Since when batches may hold requests; {@link Long#MAX_VALUE} while they may not. */
   private long requestReleaseNanos = Long.MIN_VALUE;
@@ -81,6 +80,7 @@ public final class BatchBuilder {
       CutDispatcher dispatcher,
       ViewHolder views,
       BatchPacer pacer,
+      DayGate dayGate,
       RequestPool requests,
       ControlRecordPool controlRecords,
       ReadBarriers readBarriers,
@@ -102,6 +102,7 @@ public final class BatchBuilder {
     this.importRules = new ImportRules(chains);
     this.protocol = dispatcher.getProtocol();
     this.pacer = pacer;
+    this.dayGate = dayGate;
     this.lastBuildNanos = scheduler.getMonotonicNanos() - settings.heartbeatIntervalNanos();
     this.lastFullImportNanos = lastBuildNanos;
   }
@@ -151,6 +152,9 @@ public final class BatchBuilder {
     if (isIsolated(chain)) {
       return ISOLATED_HEARTBEAT_NANOS;
     }
+    if (!views.getLedger().getTopology().isAcceptor(chain.getClusterId())) {
+      return heartbeatNanos;
+    }
     if (!isAcceptingCuts(chain, plan)) {
       return heartbeatNanos * 9 / 10;
     }
@@ -184,7 +188,7 @@ public final class BatchBuilder {
         protocol.createPlan(
             parent,
             ComplaintTally.findComplainedTerm(control.complaints(), configuration),
-            nowNanos - lastFullImportNanos >= getFullImportIntervalNanos() || requestsDeferred);
+            nowNanos - lastFullImportNanos >= getFullImportIntervalNanos());
     if (plan == null) {
       return null;
     }
@@ -196,9 +200,8 @@ public final class BatchBuilder {
       recordImportWaits(parent, plan, nowNanos);
     }
     long timestampMillis = clock.selectTimestamp(chain);
-    requestsDeferred =
-        !importsCurrentDay(chain, timestampMillis, plan)
-            || clock.isAwaitingReports(chain, timestampMillis);
+    boolean requestsDeferred =
+        !dayGate.admitsRequests(timestampMillis) || clock.isAwaitingReports(chain, timestampMillis);
     EpochChangeRules.EpochEnd epochEnd =
         epochChanges.selectEpochEnd(chain, timestampMillis, control.commands());
     Configuration next = epochEnd.nextConfiguration();
@@ -223,7 +226,7 @@ public final class BatchBuilder {
             importRules.listImportHashes(parent, plan.imports(), plan.merge()),
             epochEnd.proofs(),
             !views.hasTermHistory(),
-            views.hasTermHistory() && isBarrierDue(chain),
+            views.hasTermHistory() && (isBarrierDue(chain) || startsDay(parent, timestampMillis)),
             controlRecords.getStateCapacity().selectBatchLimit(commands));
     Batch batch =
         Batch.create(
@@ -244,6 +247,11 @@ public final class BatchBuilder {
     proposedHash = batch.getHeaderHash();
     wasLastBatchFull = isFull(payload);
     return batch;
+  }
+
+  /** Requests wait until a cut has started their day, so that cut must wait for no heartbeat. */
+  private static boolean startsDay(BatchHeader parent, long timestampMillis) {
+    return parent.height() > 0 && DayGate.isLaterDay(timestampMillis, parent.timestampMillis());
   }
 
   /** Returns whether another large request might not have fitted into {@code payload}. */
@@ -353,32 +361,16 @@ public final class BatchBuilder {
             != chain.getClusterId();
   }
 
-  /** Counts no time in which the requests waited for other clusters to reach the tip's day. */
+  /** Counts no time in which the requests waited for the ledger to reach the tip's day. */
   private long getOldestRequestNanos(Chain chain) {
     long arrivalNanos = requests.getOldestArrivalNanos();
     if (arrivalNanos == Long.MAX_VALUE) {
       return arrivalNanos;
     }
-    BatchHeader tip = chain.getTip().header();
-    MergePlan plan = isDayOfEveryTip(tip.timestampMillis()) ? null : createFullPlan(chain);
     requestReleaseNanos =
-        plan == null || importsCurrentDay(chain, tip.timestampMillis(), plan)
+        dayGate.admitsRequests(chain.getTip().header().timestampMillis())
             ? Math.min(requestReleaseNanos, scheduler.getMonotonicNanos())
             : Long.MAX_VALUE;
     return Math.max(arrivalNanos, requestReleaseNanos);
-  }
-
-  private boolean isDayOfEveryTip(long timestampMillis) {
-    long epochDay = TimeUnit.MILLISECONDS.toDays(timestampMillis);
-    return chains.getChains().stream()
-        .allMatch(
-            chain ->
-                TimeUnit.MILLISECONDS.toDays(chain.getTip().header().timestampMillis())
-                    == epochDay);
-  }
-
-  private boolean importsCurrentDay(Chain chain, long timestampMillis, MergePlan plan) {
-    return !protocol.hasCoordinator()
-        || importRules.importsCurrentDay(chain.getClusterId(), timestampMillis, plan.imports());
   }
 }

@@ -46,7 +46,8 @@ public final class BatchPacer {
 
   /** Returns the floor. It also suffices for a network whose rounds cost twice the default's. */
   public long getBaseIntervalNanos() {
-    return Math.max(configuredIntervalNanos, directory.scaleInterval(configuredIntervalNanos) / 2);
+    return Math.max(
+        configuredIntervalNanos, directory.scaleBatchInterval(configuredIntervalNanos) / 2);
   }
 
   /** Each millisecond costs a transfer the same in any network, so only the limits depend on it. */

@@ -46,12 +46,14 @@ public final class ProposalValidator {
   private final ClusterClock clock;
   private final PaddingRules padding;
   private final BatchRateLimit rateLimit;
+  private final DayGate dayGate;
 
   public ProposalValidator(
       SigningContext signing,
       PublicKey identityKey,
       PaddingRules padding,
       BatchRateLimit rateLimit,
+      DayGate dayGate,
       ImportRules importRules,
       CutDispatcher dispatcher,
       ViewHolder views,
@@ -64,6 +66,7 @@ public final class ProposalValidator {
     this.identityKey = identityKey;
     this.padding = padding;
     this.rateLimit = rateLimit;
+    this.dayGate = dayGate;
     this.importRules = importRules;
     this.dispatcher = dispatcher;
     this.views = views;
@@ -131,6 +134,7 @@ public final class ProposalValidator {
         () -> controlRecords.getStateCapacity().acceptsBatchLimit(payload),
         () -> payload.startsTermHistory() || views.hasTermHistory(),
         () -> verifyMergeFields(header, parent, complainedTerm, payload),
+        () -> payload.requests().isEmpty() || dayGate.admitsRequests(header.timestampMillis()),
         () -> epochChanges.verifyEpochEnd(configuration, header.timestampMillis(), payload),
         requests.createDeadlineCheck(payload),
         () -> rateLimit.tryAcquire(payload));
@@ -209,21 +213,15 @@ public final class ProposalValidator {
                 || networkEpoch == executedNetworkEpoch),
         "the cluster cannot enter networkEpoch=%d",
         networkEpoch);
+    require(
+        payload.complaints().isEmpty() || topology.isAcceptor(header.clusterId()),
+        "it holds complaints, expected none from a non-acceptor");
     dispatcher.getProtocol().verifyHeader(header, parent, topology, complainedTerm);
     List<Hash> importHashes = payload.importHashes();
     require(
         importHashes.equals(importRules.listImportHashes(parent, header.imports(), header.merge())),
         "importHashes do not match the headers at imports=%s",
         header.imports());
-    require(
-        payload.requests().isEmpty()
-            || !dispatcher.getProtocol().hasCoordinator()
-            || importRules.importsCurrentDay(
-                header.clusterId(), header.timestampMillis(), header.imports()),
-        "it holds requests, but no majority of imports=%s has reached the day of"
-            + " timestampMillis=%d",
-        header.imports(),
-        header.timestampMillis());
     return true;
   }
 

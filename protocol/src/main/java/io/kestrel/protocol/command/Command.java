@@ -83,9 +83,8 @@ public record Command(
 
   /** Returns 1 unless other commands of {@code scope} may execute while this one is pending. */
   public static int getMaxSequenceCount(Scope scope, List<Operation> operations) {
-    // Voters check a retirement against the regions that exist just before it.
-    return scope instanceof Scope.ReplicaScope
-            || operations.stream().anyMatch(RegionOperation.RetireRegion.class::isInstance)
+    // Voters check a change of the acceptors against the topology just before it.
+    return scope instanceof Scope.ReplicaScope || AcceptorChange.isRequestedBy(operations)
         ? 1
         : MAX_SEQUENCE_COUNT;
   }

@@ -34,7 +34,15 @@ public enum OperationType {
   ADD_REGION(32, RegionOperation.AddRegion::decodeFields),
   CANCEL_REGION(33, RegionOperation.CancelRegion::decodeFields),
   RETIRE_REGION(34, RegionOperation.RetireRegion::decodeFields),
-  ADD_REGION_WITH_ID(35, RegionOperation.AddRegion::decodeFieldsWithId, Rules.V4),
+  ADD_REGION_WITH_ID(
+      35,
+      reader -> RegionOperation.AddRegion.decodeFieldsWithId(reader, /* isAcceptor= */ true),
+      Rules.V4),
+  SET_ACCEPTORS(36, RegionOperation.SetAcceptors::decodeFields, Rules.V6),
+  ADD_NON_ACCEPTOR_REGION(
+      37,
+      reader -> RegionOperation.AddRegion.decodeFieldsWithId(reader, /* isAcceptor= */ false),
+      Rules.V6),
   ADD_MEMBER(48, MemberOperation.AddMember::decodeFields),
   REMOVE_MEMBER(49, MemberOperation.RemoveMember::decodeFields),
   REPLACE_MEMBER(50, MemberOperation.ReplaceMember::decodeFields),

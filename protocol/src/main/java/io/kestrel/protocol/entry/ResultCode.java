@@ -85,6 +85,9 @@ public enum ResultCode implements Encodable {
   RULES_ALREADY_ACTIVE(120),
   TOO_FEW_REPORTS(121),
   ALREADY_EXECUTED(122),
+  WRONG_NETWORK_EPOCH(123),
+  ACCEPTORS_UNCHANGED(124),
+  NO_ACCEPTOR_LEFT(125),
 
   // Registry operations.
   INVALID_KEY(64),

@@ -26,10 +26,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Format version 1 has no field for the rules version. There, a name that ends in {@code
  * .rules-N} starts the ledger under version N, and any other under version 1. Format version 3 adds
- * a {@link Recovery}.
+ * a {@link Recovery}. Format version 4 lists the acceptors, and is used only if some region is
+ * none.
  */
 public final class Genesis implements Encodable {
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
 
   /** Bounds the recursion of the decoder. */
   private static final int MAX_RECOVERY_COUNT = 64;
@@ -44,6 +45,7 @@ public final class Genesis implements Encodable {
   private final OperatorSet operators;
   private final List<GenesisCluster> clusters;
   private final List<Configuration> configurations;
+  private final Topology topology;
   private final @Nullable Recovery recovery;
   private final Hash networkId;
 
@@ -58,7 +60,7 @@ public final class Genesis implements Encodable {
       SnapshotInterval snapshotInterval,
       OperatorSet operators,
       List<GenesisCluster> clusters) {
-    this(null, name, snapshotInterval, operators, clusters, null);
+    this(null, name, snapshotInterval, operators, clusters, null, null);
   }
 
   private Genesis(
@@ -67,6 +69,7 @@ public final class Genesis implements Encodable {
       SnapshotInterval snapshotInterval,
       OperatorSet operators,
       List<GenesisCluster> clusters,
+      @Nullable List<Integer> acceptorIds,
       @Nullable Recovery recovery) {
     if (rulesVersion != null && (rulesVersion < Rules.V4 || rulesVersion > Rules.MAX_VERSION)) {
       throw new IllegalArgumentException(
@@ -82,6 +85,15 @@ public final class Genesis implements Encodable {
       throw new IllegalArgumentException(
           "a recovery needs rules version 4 or later, and successors among the regions of its"
               + " genesis");
+    }
+    List<Integer> clusterIds = IntStream.range(0, clusters.size()).boxed().toList();
+    this.topology = new Topology(0, clusterIds, acceptorIds == null ? clusterIds : acceptorIds);
+    if (topology.acceptorIds().isEmpty()
+        || (topology.hasNonAcceptors()
+            && (rulesVersion == null || !new Rules(rulesVersion).hasAcceptors()))) {
+      throw new IllegalArgumentException(
+          "acceptorIds=%s, expected at least one, and all regions before rules version %d"
+              .formatted(acceptorIds, Rules.V6));
     }
     this.recovery = recovery;
     this.name = name;
@@ -104,7 +116,7 @@ public final class Genesis implements Encodable {
       OperatorSet operators,
       List<GenesisCluster> clusters) {
     return rulesVersion >= Rules.V4
-        ? new Genesis(rulesVersion, name, snapshotInterval, operators, clusters, null)
+        ? new Genesis(rulesVersion, name, snapshotInterval, operators, clusters, null, null)
         : new Genesis(name + RULES_SEPARATOR + rulesVersion, snapshotInterval, operators, clusters);
   }
 
@@ -117,17 +129,25 @@ public final class Genesis implements Encodable {
       throw new DecodeException("genesis has more than " + MAX_RECOVERY_COUNT + " recoveries");
     }
     int formatVersion = reader.readVersion("genesis", VERSION);
-    return reader.readValidated(
-        () ->
-            new Genesis(
-                formatVersion == 1 ? null : reader.readShort(),
-                reader.readString(Names.MAX_NAME_BYTES),
-                SnapshotInterval.decode(reader),
-                OperatorSet.decode(reader),
-                reader.readList(ChainHeights.MAX_CLUSTER_COUNT, GenesisCluster::decode),
-                formatVersion < VERSION
-                    ? null
-                    : Recovery.decode(reader, source -> decodeNested(source, depth + 1))));
+    Genesis genesis =
+        reader.readValidated(
+            () ->
+                new Genesis(
+                    formatVersion == 1 ? null : reader.readShort(),
+                    reader.readString(Names.MAX_NAME_BYTES),
+                    SnapshotInterval.decode(reader),
+                    OperatorSet.decode(reader),
+                    reader.readList(ChainHeights.MAX_CLUSTER_COUNT, GenesisCluster::decode),
+                    formatVersion < 4 ? null : Topology.readClusterIds(reader),
+                    (formatVersion < 4 ? formatVersion == 3 : reader.readBoolean())
+                        ? Recovery.decode(reader, source -> decodeNested(source, depth + 1))
+                        : null));
+    if (genesis.getFormatVersion() != formatVersion) {
+      throw new DecodeException(
+          "genesis version=%d lists every region as an acceptor, expected version=%d"
+              .formatted(formatVersion, genesis.getFormatVersion()));
+    }
+    return genesis;
   }
 
   private static void validateClusters(List<GenesisCluster> clusters) {
@@ -179,7 +199,37 @@ public final class Genesis implements Encodable {
   }
 
   public Genesis withRecovery(Recovery newRecovery) {
-    return new Genesis(rulesVersion, name, snapshotInterval, operators, clusters, newRecovery);
+    return new Genesis(
+        rulesVersion,
+        name,
+        snapshotInterval,
+        operators,
+        clusters,
+        topology.acceptorIds(),
+        newRecovery);
+  }
+
+  /**
+   * Returns a genesis in which only {@code regionNames} are acceptors.
+   *
+   * @throws IllegalArgumentException if there is none, or one is unknown or repeated
+   */
+  public Genesis withAcceptors(List<String> regionNames) {
+    List<Integer> acceptorIds =
+        regionNames.stream().map(this::findClusterId).distinct().sorted().toList();
+    if (acceptorIds.contains(-1) || acceptorIds.size() < regionNames.size()) {
+      throw new IllegalArgumentException(
+          "acceptors=%s, expected distinct names among %s"
+              .formatted(regionNames, clusters.stream().map(GenesisCluster::name).toList()));
+    }
+    return new Genesis(
+        rulesVersion, name, snapshotInterval, operators, clusters, acceptorIds, recovery);
+  }
+
+  public List<String> listAcceptorNames() {
+    return topology.acceptorIds().stream()
+        .map(clusterId -> clusters.get(clusterId).name())
+        .toList();
   }
 
   /** Returns the genesis of the network that ordered the entry at {@code position}. */
@@ -231,8 +281,11 @@ public final class Genesis implements Encodable {
   }
 
   public int getFormatVersion() {
+    if (topology.hasNonAcceptors()) {
+      return 4;
+    }
     if (recovery != null) {
-      return VERSION;
+      return 3;
     }
     return rulesVersion == null ? 1 : 2;
   }
@@ -271,7 +324,7 @@ public final class Genesis implements Encodable {
 
   /** Returns the topology of network epoch 0. */
   public Topology getTopology() {
-    return new Topology(0, IntStream.range(0, clusters.size()).boxed().toList());
+    return topology;
   }
 
   @Override
@@ -282,6 +335,10 @@ public final class Genesis implements Encodable {
     }
     writer.writeString(name).write(snapshotInterval);
     writer.write(operators).writeList(clusters);
+    if (topology.hasNonAcceptors()) {
+      Topology.writeClusterIds(writer, topology.acceptorIds());
+      writer.writeBoolean(recovery != null);
+    }
     if (recovery != null) {
       writer.write(recovery);
     }

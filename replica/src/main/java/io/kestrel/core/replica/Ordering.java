@@ -10,6 +10,7 @@ import io.kestrel.core.chain.Chain;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.ViewHolder;
+import io.kestrel.core.command.AcceptorChangeGate;
 import io.kestrel.core.command.CommandSlots;
 import io.kestrel.core.command.ControlRecordPool;
 import io.kestrel.core.command.ReadinessPool;
@@ -26,6 +27,7 @@ import io.kestrel.core.pool.RequestRouter;
 import io.kestrel.core.proposal.BatchBuilder;
 import io.kestrel.core.proposal.BatchPacer;
 import io.kestrel.core.proposal.BatchRateLimit;
+import io.kestrel.core.proposal.DayGate;
 import io.kestrel.core.proposal.EpochChangeRules;
 import io.kestrel.core.proposal.EvidenceRecorder;
 import io.kestrel.core.proposal.LocalAgreement;
@@ -70,6 +72,7 @@ final class Ordering {
   private final ClusterCoverage clusterCoverage;
   private final RequestChecker<PendingRequest> checker;
   private final CheckerSelection checkers;
+  private final DayGate dayGate;
 
   Ordering(
       SigningContext signing,
@@ -80,6 +83,7 @@ final class Ordering {
       BatchExchange exchange,
       TransferIdIndex idIndex,
       ReadinessPool readiness,
+      AcceptorChangeGate acceptorChanges,
       BooleanSupplier endedKeysErased) {
     this.signing = signing;
     this.settings = settings;
@@ -143,6 +147,7 @@ final class Ordering {
             chains,
             views,
             new CommandSlots(settings.clusterId(), views),
+            acceptorChanges,
             directory,
             this::findLeader,
             state.budgets,
@@ -151,6 +156,7 @@ final class Ordering {
     epochChanges =
         new EpochChangeRules(
             settings.clusterId(), directory.getIdentityKey(), views, readiness, endedKeysErased);
+    dayGate = new DayGate(chains, views, environment.scheduler());
     readBarriers =
         new ReadBarriers(
             directory.getIdentityKey(), chains, this::findLeader, environment.network());
@@ -185,6 +191,7 @@ final class Ordering {
   /** The pool comes first, since the agreement resumes checks that read its recent IDs. */
   void onCutExecuted(CutResult.Executed result) {
     requests.onCutExecuted(result);
+    dayGate.onCutExecuted();
     agreement.onCutExecuted(result.endsNetworkEpoch());
   }
 
@@ -235,6 +242,7 @@ final class Ordering {
             state.dispatcher,
             state.views,
             pacer,
+            dayGate,
             requests,
             controlRecords,
             readBarriers,
@@ -249,6 +257,7 @@ final class Ordering {
             new PaddingRules(
                 state.views, controlRecords.getCommandSlots(), environment.scheduler()),
             new BatchRateLimit(pacer, environment.scheduler()),
+            dayGate,
             new ImportRules(state.chains),
             state.dispatcher,
             state.views,

@@ -1,6 +1,7 @@
 package io.kestrel.core.replica;
 
 import io.kestrel.consensus.AgreementEngines;
+import io.kestrel.core.command.AcceptorChangeGate;
 import io.kestrel.core.command.ReadinessPool;
 import io.kestrel.core.exchange.BatchExchange;
 import io.kestrel.core.execution.sync.StateSync;
@@ -95,6 +96,11 @@ final class OrderingStage {
                 StageId.EXECUTION,
                 IdIndexClient.MAX_UNDELIVERED_LOOKUP_COUNT);
     idLookups.bind(sync.getIdIndex());
+    StagePort<AcceptorChangeGate.HistoryPolls> historyPolls =
+        context
+            .links()
+            .createPort("history_polls", StageId.ORDERING, StageId.EXECUTION, Long.MAX_VALUE);
+    historyPolls.bind(sync::startHistoryPoll);
     ownChain =
         new Ordering(
             signing,
@@ -106,6 +112,7 @@ final class OrderingStage {
             new IdIndexClient(
                 sync.getIdIndex(), idLookups, environment.scheduler(), environment.diagnostics()),
             readiness,
+            new AcceptorChangeGate(state.views, historyPolls, environment.scheduler()),
             membership::areEndedKeysErased);
     health =
         new HealthMonitor(

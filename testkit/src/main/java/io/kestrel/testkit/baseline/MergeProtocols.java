@@ -28,9 +28,12 @@ public final class MergeProtocols {
             .anyMatch(
                 action ->
                     action instanceof Action.AddRegion || action instanceof Action.RetireRegion);
-    if (changesRegions && !name.equals(DEFAULT_NAME)) {
+    boolean hasNonAcceptors =
+        workload.topology().acceptors().size() < workload.topology().getRegions().size();
+    if ((changesRegions || hasNonAcceptors) && !name.equals(DEFAULT_NAME)) {
       throw new InputException(
-          "--merge=%s, expected cuts for a workload that adds or retires a region".formatted(name));
+          "--merge=%s, expected cuts for a workload that adds or retires a region, or has non-acceptors"
+              .formatted(name));
     }
   }
 

@@ -18,6 +18,7 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.merkle.MerkleProof;
 import io.kestrel.protocol.receipt.AdditionStatement;
@@ -98,6 +99,10 @@ public final class CorruptSyncNetwork extends LyingNetwork {
       case SyncResponse.RunSignature(Signature signature) ->
           new SyncResponse.RunSignature(
               ByteReader.decode(flipBit(signature.toBytes()), Signature::decode));
+      case SyncResponse.ExecutedTopology(Topology topology) ->
+          new SyncResponse.ExecutedTopology(
+              new Topology(topology.networkEpoch() + 1, topology.clusterIds())
+                  .withAcceptors(List.of(topology.clusterIds().getLast())));
       case SyncResponse.ReadBackSize _ -> new SyncResponse.ReadBackSize(Long.MAX_VALUE);
       case SyncResponse.Stored _, SyncResponse.Unavailable _ -> new SyncResponse.Unavailable();
     };

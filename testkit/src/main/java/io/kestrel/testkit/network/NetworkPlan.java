@@ -28,7 +28,7 @@ public final class NetworkPlan {
   private final AddressAllocator addressAllocator;
   private final List<String> regions = new ArrayList<>();
   private final List<ReplicaPlan> replicas = new ArrayList<>();
-  private final Genesis genesis;
+  private Genesis genesis;
   private String tuningTable = "";
   private String mergeName = MergeProtocols.DEFAULT_NAME;
 
@@ -59,6 +59,11 @@ public final class NetworkPlan {
 
   public ReplicaPlan planLearner(String region) {
     return planReplica(region, false);
+  }
+
+  /** Makes only {@code acceptors} the acceptors of the genesis. */
+  public void selectAcceptors(List<String> acceptors) {
+    genesis = genesis.withAcceptors(acceptors);
   }
 
   /** Sets the lines of every replica's {@code [tuning]} table. */

@@ -33,12 +33,12 @@ record Availability(Set<String> lostRegions, Set<String> healthyRegions) {
         regions.stream()
             .filter(region -> hasQuorum(state, region, voter -> state.getEffects(voter).isEmpty()))
             .toList();
-    int majority = regions.size() / 2 + 1;
+
     for (String region : regions) {
       // Any replica can relay, but the network is only required to use clusters with a quorum.
-      if (countConnected(state, region, regions, possiblyLive) < majority) {
+      if (!reachesMajority(state, region, regions, possiblyLive)) {
         lost.add(region);
-      } else if (countConnected(state, region, certainlyLive, certainlyLive) >= majority) {
+      } else if (reachesMajority(state, region, certainlyLive, certainlyLive)) {
         healthy.add(region);
       }
     }
@@ -56,7 +56,7 @@ record Availability(Set<String> lostRegions, Set<String> healthyRegions) {
     List<String> live =
         regions.stream().filter(region -> hasQuorum(state, region, mustVote)).toList();
     Set<String> served = new TreeSet<>(live);
-    served.removeIf(region -> countConnected(state, region, live, live) <= regions.size() / 2);
+    served.removeIf(region -> !reachesMajority(state, region, live, live));
     state
         .getSuccessors()
         .forEach(
@@ -76,16 +76,18 @@ record Availability(Set<String> lostRegions, Set<String> healthyRegions) {
   }
 
   /**
-   * Counts the {@code live} regions that exchange messages with {@code region}, itself included.
+   * Returns whether the {@code live} regions that exchange messages with {@code region}, itself
+   * included, have a majority of the acceptors.
    */
-  private static long countConnected(
+  private static boolean reachesMajority(
       NetworkState state, String region, List<String> relays, List<String> live) {
     if (!live.contains(region)) {
-      return 0;
+      return false;
     }
     List<String> receivers = findReachable(region, relays, state::isCut);
     List<String> senders = findReachable(region, relays, (to, from) -> state.isCut(from, to));
-    return live.stream().filter(receivers::contains).filter(senders::contains).count();
+    return state.hasMajority(
+        other -> live.contains(other) && receivers.contains(other) && senders.contains(other));
   }
 
   private static List<String> findReachable(

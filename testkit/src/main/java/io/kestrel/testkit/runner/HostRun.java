@@ -94,7 +94,7 @@ final class HostRun implements AutoCloseable {
     operators = new Operators(networkPlan, operatorClients, role.actsAsOperator() ? signer : null);
     Provisioner provisioner =
         new Provisioner(plan.traffic().getBanks(), networkPlan.getKeys(), signer);
-    state = new NetworkState(networkPlan.getGenesisVoters());
+    state = new NetworkState(networkPlan);
     Topology topology = workload.topology();
     impairments =
         role.emulatesDelay()

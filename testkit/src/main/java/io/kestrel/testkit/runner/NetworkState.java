@@ -2,16 +2,21 @@ package io.kestrel.testkit.runner;
 
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.protocol.genesis.Topology;
+import io.kestrel.testkit.network.NetworkPlan;
 import io.kestrel.testkit.network.ReplicaPlan;
 import io.kestrel.testkit.workload.Action;
 import io.kestrel.testkit.workload.Action.Effect;
 import io.kestrel.testkit.workload.Action.Partition;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The membership and the faults that the events have brought about. Guarded by its owner. */
 final class NetworkState {
@@ -25,10 +30,28 @@ final class NetworkState {
   /** One element for each change in progress, whose position in the ledger is not known yet. */
   private final List<String> changingRegions = new ArrayList<>();
 
+  private final Set<String> nonAcceptors = new HashSet<>();
+
   private int topologyChangeCount;
 
   NetworkState(List<ReplicaPlan> genesisVoters) {
     genesisVoters.forEach(this::addVoter);
+  }
+
+  NetworkState(NetworkPlan plan) {
+    this(plan.getGenesisVoters());
+    nonAcceptors.addAll(getRegions());
+    plan.getGenesis().listAcceptorNames().forEach(nonAcceptors::remove);
+  }
+
+  /**
+   * Returns whether a majority of the acceptors meets {@code condition}. An added region is one.
+   */
+  boolean hasMajority(Predicate<String> condition) {
+    List<String> acceptors =
+        getRegions().stream().filter(region -> !nonAcceptors.contains(region)).toList();
+    return new Topology(0, IntStream.range(0, acceptors.size()).boxed().toList())
+        .hasMajority(index -> condition.test(acceptors.get(index)));
   }
 
   /** Returns the regions that belong to the network. */

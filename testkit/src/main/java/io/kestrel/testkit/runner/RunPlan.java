@@ -38,6 +38,7 @@ record RunPlan(
       NetworkPlan.AddressAllocator addressAllocator) {
     NetworkPlan network =
         new NetworkPlan(workload.topology().replicaCounts(), keySeed, engineName, addressAllocator);
+    network.selectAcceptors(workload.topology().acceptors());
     network.setTuningTable(workload.tuningTable());
     List<EventExecution> events = EventExecution.planEvents(workload, network);
     return new RunPlan(workload, network, new TrafficPlanner(workload), events);

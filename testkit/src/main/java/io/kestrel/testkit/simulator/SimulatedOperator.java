@@ -135,6 +135,11 @@ public final class SimulatedOperator {
 
   /** Lists a new region and starts its replicas. Its cluster ID is the next unused one. */
   public CompletableFuture<ResultCode> addRegion(String region, int voterCount) {
+    return addRegion(region, voterCount, /* isAcceptor= */ true);
+  }
+
+  public CompletableFuture<ResultCode> addRegion(
+      String region, int voterCount, boolean isAcceptor) {
     List<SimulatedReplica> voters = simulation.createRegion(region, voterCount);
     voters.forEach(SimulatedReplica::start);
     int clusterId = voters.getFirst().getClusterId();
@@ -144,11 +149,40 @@ public final class SimulatedOperator {
         Scope.NETWORK,
         List.of(
             new RegionOperation.AddRegion(
-                region, simulation.getSettings().getEngineName(clusterId), operators, members)));
+                region,
+                simulation.getSettings().getEngineName(clusterId),
+                operators,
+                members,
+                isAcceptor ? null : clusterId,
+                isAcceptor)));
   }
 
   public CompletableFuture<ResultCode> retireRegion(int clusterId, int successorId) {
     return submit(Scope.NETWORK, List.of(new RegionOperation.RetireRegion(clusterId, successorId)));
+  }
+
+  /** Names the newest network epoch, so it fails if a queued command ends that first. */
+  public CompletableFuture<ResultCode> setAcceptors(List<Integer> clusterIds) {
+    return submit(Scope.NETWORK, List.of(createAcceptorSelection(clusterIds)));
+  }
+
+  public RegionOperation.SetAcceptors createAcceptorSelection(List<Integer> clusterIds) {
+    return new RegionOperation.SetAcceptors(
+        simulation.getNewestLedger().getTopology().networkEpoch(),
+        clusterIds.stream().sorted().toList());
+  }
+
+  /**
+   * Returns whether f + 1 voters of {@code viaClusterId} confirm the bound of {@code networkEpoch}
+   * or a later one.
+   */
+  public CompletableFuture<Boolean> readLossBoundRenewed(int networkEpoch, int viaClusterId) {
+    return clientByClusterId
+        .computeIfAbsent(viaClusterId, this::openClient)
+        .readMembership()
+        .thenApply(answer -> answer.value().view())
+        .thenApply(view -> view.getNetworkEpoch() >= networkEpoch && view.getLossBoundRenewed())
+        .exceptionally(_ -> false);
   }
 
   public CompletableFuture<ResultCode> moveBank(int bankId, int clusterId) {

@@ -75,15 +75,29 @@ public final class Simulation {
 
   /** Creates a network whose genesis has {@code rulesVersion}. */
   public Simulation(SimulationSettings settings, int rulesVersion) {
-    this(settings, rulesVersion, null);
+    this(settings, rulesVersion, List.of(), null);
+  }
+
+  /**
+   * Creates a network in which only {@code acceptorIds} are acceptors, or all if that is empty.
+   *
+   * @param previous the finished network whose ledger it recovers, if any
+   */
+  public Simulation(
+      SimulationSettings settings, List<Integer> acceptorIds, @Nullable Simulation previous) {
+    this(settings, Rules.LATEST, acceptorIds, previous);
   }
 
   /** Creates a network that recovers the ledger of {@code previous}, which must have finished. */
   public Simulation(SimulationSettings settings, Simulation previous) {
-    this(settings, Rules.LATEST, previous);
+    this(settings, List.of(), previous);
   }
 
-  private Simulation(SimulationSettings settings, int rulesVersion, @Nullable Simulation previous) {
+  private Simulation(
+      SimulationSettings settings,
+      int rulesVersion,
+      List<Integer> acceptorIds,
+      @Nullable Simulation previous) {
     this.settings = settings;
     random = new SplittableRandom(settings.seed());
     keys = new SeededNetwork(FastSignatureScheme.INSTANCE, settings.seed());
@@ -102,6 +116,10 @@ public final class Simulation {
     Genesis regionsGenesis =
         keys.createGenesis(
             votersByRegion, settings::getEngineName, settings.snapshotInterval(), rulesVersion);
+    if (!acceptorIds.isEmpty()) {
+      regionsGenesis =
+          regionsGenesis.withAcceptors(acceptorIds.stream().map(regions::get).toList());
+    }
     if (previous == null) {
       genesis = regionsGenesis;
       entryChecker = new EntryChecker(genesis);

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * The clusters of the genesis and the links between them.
  *
  * @param replicaCounts voters by region, in coordinator preference order
+ * @param acceptors the regions that are acceptors
  * @param siteCounts the voters of a network's only cluster by location; empty if each cluster is in
  *     its own region
  * @param jitterMillis upper bound of the uniform extra delay of a round trip
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Topology(
     SequencedMap<String, Integer> replicaCounts,
+    List<String> acceptors,
     SequencedMap<String, Integer> siteCounts,
     double delayScale,
     double jitterMillis,

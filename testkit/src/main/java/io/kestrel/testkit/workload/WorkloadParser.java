@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,7 @@ public final class WorkloadParser {
     table.requireKeysAmong(
         List.of(
             "replicas",
+            "acceptors",
             "sites",
             "delay_scale",
             "jitter_ms",
@@ -95,6 +97,7 @@ public final class WorkloadParser {
     SequencedMap<String, Integer> replicaCounts = parseReplicaCounts(table.getChild("replicas"));
     return new Topology(
         replicaCounts,
+        parseAcceptors(table.getChild("acceptors"), replicaCounts.sequencedKeySet()),
         parseSiteCounts(table.getChild("sites"), replicaCounts),
         table.getChild("delay_scale").getNumber(0, 100, 1),
         table.getChild("jitter_ms").getNumber(0, 10_000, 0),
@@ -118,6 +121,16 @@ public final class WorkloadParser {
         table.getChild("burst_length").getNumber(1, 1_000, 1),
         table.getChild("mbit_s").getNumber(0, 100_000, 0),
         table.getChild("block_udp").readOrDefault(false, TomlValue::getBoolean));
+  }
+
+  private static List<String> parseAcceptors(TomlValue array, Set<String> regions) {
+    if (array.isMissing()) {
+      return List.copyOf(regions);
+    }
+    List<String> names =
+        array.getElements(1, regions.size()).stream().map(name -> name.getChoice(regions)).toList();
+    array.require(Set.copyOf(names).size() == names.size(), "each region once");
+    return names;
   }
 
   private static SequencedMap<String, Integer> parseSiteCounts(

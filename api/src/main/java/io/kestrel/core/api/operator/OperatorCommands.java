@@ -22,6 +22,7 @@ import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.SubmitCommand;
 import io.kestrel.protocol.batch.EncodedCommand;
+import io.kestrel.protocol.command.AcceptorChange;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegionOperation;
@@ -80,7 +81,7 @@ public final class OperatorCommands {
       return;
     }
     Runnable submission =
-        () -> awaitRetirementCheck(call, command, hash, () -> offerCommand(call, signed, hash));
+        () -> awaitRegionChecks(call, command, hash, () -> offerCommand(call, signed, hash));
     Runnable onOrdered = () -> admitCommand(call, signed, hash, _ -> submission.run());
     admitCommand(
         call,
@@ -143,8 +144,8 @@ public final class OperatorCommands {
    * after its expiry.
    */
   private void awaitOrdering(Call call, Command command, Hash hash, long height, Runnable step) {
-    if (!RetirementCheck.listRetiredIds(command).isEmpty()) {
-      // A retirement may be what ends the outage, and has its own check of the remaining regions.
+    if (AcceptorChange.isRequestedBy(command.operations())) {
+      // It may be what ends the outage, and has its own check of the resulting acceptors.
       step.run();
       return;
     }
@@ -190,11 +191,15 @@ public final class OperatorCommands {
         });
   }
 
-  /** Runs {@code step} at once, unless the command retires a region or moves a bank. */
-  private void awaitRetirementCheck(Call call, Command command, Hash hash, Runnable step) {
-    new RetirementCheck(call, steps)
+  /**
+   * Runs {@code step} at once, unless the command retires a region, sets the acceptors or moves a
+   * bank.
+   */
+  private void awaitRegionChecks(Call call, Command command, Hash hash, Runnable step) {
+    new AcceptorChangeCheck(call, steps)
         .awaitCheck(
             command,
+            state.getLedger().getTopology(),
             () -> findPosition(command, hash) != Entry.NO_POSITION,
             () -> newHomeCheck.awaitCheck(call, command, step));
   }
@@ -367,7 +372,7 @@ public final class OperatorCommands {
               command,
               hash,
               result.assessment.certifiedHeight(),
-              () -> awaitRetirementCheck(call, command, hash, acknowledgement));
+              () -> awaitRegionChecks(call, command, hash, acknowledgement));
         });
   }
 

@@ -44,7 +44,9 @@ public final class OperatorReads {
    * What may release the disks of retiring members. It is valid only with the view of its state.
    */
   private record StoredHistory(
-      @Nullable List<String> awaitedNames, List<String> unconfirmedNames) {}
+      @Nullable List<String> awaitedNames,
+      List<String> unconfirmedNames,
+      boolean isLossBoundRenewed) {}
 
   private final ExecutedState state;
   private final PublicKey identityKey;
@@ -105,6 +107,7 @@ public final class OperatorReads {
     permissions.requireOperatorOrAuditor();
     List<ClusterState> clusters = state.getLedger().getClusters();
     boolean checksStoredHistory = call.getFrame().getGetMembership().getChecksStoredHistory();
+    boolean checksLossBound = call.getFrame().getGetMembership().getChecksLossBound();
     steps.ordering.ask(
         call,
         StageQueries.MAX_COST / 16,
@@ -121,7 +124,8 @@ public final class OperatorReads {
                                 !checksStoredHistory
                                     && !observations
                                         .responsiveKeys()
-                                        .contains(member.getIdentityKey()))),
+                                        .contains(member.getIdentityKey())),
+                        checksLossBound && execution.confirmLossBound()),
                 history -> replyWithMembership(call, observations, history)));
   }
 
@@ -135,6 +139,7 @@ public final class OperatorReads {
             .setLedgerSize(state.getSize())
             .setNetworkEpoch(state.getLedger().getTopology().networkEpoch())
             .setRulesVersion(state.getLedger().getRulesVersion())
+            .setLossBoundRenewed(history.isLossBoundRenewed())
             .setStoresHistory(awaitedNames != null && awaitedNames.isEmpty())
             .addAllAwaitedMembers(Objects.requireNonNullElse(awaitedNames, List.of()))
             .setNetworkOperators(describeOperators(networkOperators));
@@ -191,6 +196,7 @@ public final class OperatorReads {
         ClusterMembership.newBuilder()
             .setClusterId(cluster.getClusterId())
             .setName(cluster.getName())
+            .setNonAcceptor(!cluster.isAcceptor())
             .setState(
                 switch (cluster.getStatus()) {
                   case PENDING -> ClusterMembership.State.STATE_PENDING;

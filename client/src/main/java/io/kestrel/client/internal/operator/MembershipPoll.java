@@ -62,7 +62,10 @@ public final class MembershipPoll {
             callContext,
             session,
             ClientFrame.newBuilder()
-                .setGetMembership(GetMembership.newBuilder().setChecksStoredHistory(true))
+                .setGetMembership(
+                    GetMembership.newBuilder()
+                        .setChecksStoredHistory(true)
+                        .setChecksLossBound(true))
                 .setMinSize(minSize),
             session.getLinks().size(),
             (link, reply) -> poll.addReply(reply))
@@ -98,7 +101,11 @@ public final class MembershipPoll {
 
   private static Membership extractState(Membership view) {
     Membership.Builder state =
-        view.toBuilder().clearLedgerSize().clearStoresHistory().clearAwaitedMembers();
+        view.toBuilder()
+            .clearLedgerSize()
+            .clearStoresHistory()
+            .clearAwaitedMembers()
+            .clearLossBoundRenewed();
     for (ClusterMembership.Builder cluster : state.getClustersBuilderList()) {
       cluster.getMembersBuilderList().forEach(MemberStatus.Builder::clearResponsive);
       cluster.getRequestedChangesBuilderList().forEach(RequestedChange.Builder::clearWaitReason);
@@ -130,6 +137,7 @@ public final class MembershipPoll {
             : 0;
     merged
         .setLedgerSize(sizes[sizes.length - source.getWeakQuorumSize()])
+        .setLossBoundRenewed(isAffirmed(views, Membership::getLossBoundRenewed))
         .setStoresHistory(storingCount >= source.getWeakQuorumSize());
     if (getSourceEpoch(state) == source.epoch()
         && isAffirmed(

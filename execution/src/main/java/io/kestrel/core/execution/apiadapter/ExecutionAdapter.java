@@ -11,6 +11,7 @@ import io.kestrel.ledger.MemberRole;
 import io.kestrel.ledger.MemberState;
 import io.kestrel.ledger.RegistryView;
 import io.kestrel.protocol.batch.EncodedCommand;
+import io.kestrel.protocol.command.AcceptorChange;
 import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.directory.DirectoryEntry;
 import io.kestrel.protocol.transfer.TransferKey;
@@ -97,8 +98,13 @@ public record ExecutionAdapter(
   }
 
   @Override
-  public BooleanSupplier startRetirementPoll(List<Integer> retiredIds) {
-    return sync.startRetirementPoll(retiredIds);
+  public BooleanSupplier startHistoryPoll(AcceptorChange change) {
+    return sync.startHistoryPoll(change);
+  }
+
+  @Override
+  public boolean confirmLossBound() {
+    return sync.confirmLossBound();
   }
 
   @Override

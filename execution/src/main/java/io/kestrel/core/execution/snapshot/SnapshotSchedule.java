@@ -83,8 +83,8 @@ public final class SnapshotSchedule {
     return Math.ceilDiv(interval.entryCount(), MIN_SKIPPED_DIVISOR);
   }
 
-  /** Notes that a batch of the current cut imports more than its parent. */
-  public void recordNewImports(int clusterId) {
+  /** Notes that a batch of the current cut imports more than its parent, or is a non-acceptor's. */
+  public void recordAdvance(int clusterId) {
     advancingClusterIds.add(clusterId);
   }
 

@@ -32,14 +32,15 @@ import io.kestrel.core.sync.history.EntryBackfill;
 import io.kestrel.core.sync.history.EntryScrubber;
 import io.kestrel.core.sync.history.FilterBackfill;
 import io.kestrel.core.sync.history.HistoryHandover;
+import io.kestrel.core.sync.history.LossBoundRenewal;
 import io.kestrel.core.sync.history.NewHomePoll;
 import io.kestrel.core.sync.history.ProofBackfill;
 import io.kestrel.core.sync.history.ProofScrubber;
 import io.kestrel.core.sync.history.RemainingClusters;
-import io.kestrel.core.sync.history.RetirementPoll;
 import io.kestrel.core.sync.history.RunBackfill;
 import io.kestrel.core.sync.history.SegmentEndCheck;
 import io.kestrel.core.sync.history.StoredHistory;
+import io.kestrel.core.sync.history.StoredSizePoll;
 import io.kestrel.core.sync.index.HistoryIndexer;
 import io.kestrel.core.sync.index.IdResolver;
 import io.kestrel.core.sync.index.RunCertifier;
@@ -66,6 +67,7 @@ import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.command.AcceptorChange;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
@@ -131,6 +133,7 @@ public final class StateSync implements ExecutionListener {
   private final SegmentEndCheck segmentEndCheck;
   private final StoredHistory storedHistory;
   private final HistoryHandover handover;
+  private final LossBoundRenewal lossBound;
   private final ClusterHistoryPoll clusterHistory;
   private final SnapshotFetcher fetcher;
   private final PendingRegionConnector pendingRegionConnector;
@@ -271,9 +274,8 @@ public final class StateSync implements ExecutionListener {
             this::getOwnExecutedHeight,
             locator::getNewestConfiguration,
             new RemainingClusters(
-                locator::listTrustedClusterIds,
-                locator::getNewestConfiguration,
-                () -> new Confirmations(client, scheduler)));
+                ledger, locator::listTrustedClusterIds, locator::getNewestConfiguration, client));
+    lossBound = new LossBoundRenewal(ledger, this::createSizePoll);
     throttle = new BackfillThrottle(bytesPerSecond);
     BackfillSources sources =
         new BackfillSources(
@@ -396,12 +398,17 @@ public final class StateSync implements ExecutionListener {
   }
 
   /**
-   * Returns a check of whether a cluster other than {@code retiredIds} stores the history. The
-   * caller repeats it.
+   * Returns a check of whether the resulting acceptors store the current ledger. The caller repeats
+   * it.
    */
-  public BooleanSupplier startRetirementPoll(List<Integer> retiredIds) {
-    return new RetirementPoll(retiredIds, identityKey, ledger, storedHistory, client, scheduler)
-        ::confirmHistory;
+  public BooleanSupplier startHistoryPoll(AcceptorChange change) {
+    StoredSizePoll poll = createSizePoll(ledger.getSize());
+    return () -> change.isHistoryConfirmed(poll::pollCluster);
+  }
+
+  /** See {@link LossBoundRenewal}. */
+  public boolean confirmLossBound() {
+    return lossBound.confirmRenewal();
   }
 
   /** See {@link NewHomePoll#pollVoters}. */
@@ -465,8 +472,10 @@ public final class StateSync implements ExecutionListener {
   @Override
   public void onBatchExecuted(BatchHeader header, Payload payload, long firstPosition) {
     BatchHeader parent = executor.getExecutedHeader(header.clusterId());
-    if (executor.hasTermHistory() && !header.imports().equals(parent.imports())) {
-      schedule.recordNewImports(header.clusterId());
+    boolean isAcceptor =
+        ledger.getTopology(header.merge().networkEpoch()).isAcceptor(header.clusterId());
+    if (executor.hasTermHistory() && (!isAcceptor || !header.imports().equals(parent.imports()))) {
+      schedule.recordAdvance(header.clusterId());
     }
   }
 
@@ -529,6 +538,10 @@ public final class StateSync implements ExecutionListener {
     runMaintenance.startNextStep();
     handover.requestConfirmations();
     continueBackfill();
+  }
+
+  private StoredSizePoll createSizePoll(long ledgerSize) {
+    return new StoredSizePoll(ledgerSize, identityKey, ledger, storedHistory, client, scheduler);
   }
 
   private boolean isCompleteVoter(@Nullable MemberState member) {

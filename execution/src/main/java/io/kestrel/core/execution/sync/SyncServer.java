@@ -139,7 +139,7 @@ final class SyncServer {
       queue.submit(recipient, localRead);
     } else if (request instanceof SyncRequest.GetProofs
         || request instanceof SyncRequest.GetAdditions
-        || (request instanceof SyncRequest.ConfirmRetired && makesClaims)
+        || (request instanceof SyncRequest.GetTopology && makesClaims)
         || (request instanceof SyncRequest.ConfirmUnlisted && makesClaims)
         || (request instanceof SyncRequest.ConfirmEpochStored && makesClaims)
         || (request instanceof SyncRequest.ConfirmStored(long ledgerSize)
@@ -224,8 +224,8 @@ final class SyncServer {
         SyncResponse response = NewHomePoll.createAnswer(coverage.get());
         yield () -> response;
       }
-      case SyncRequest.ConfirmRetired(int clusterId) -> {
-        SyncResponse response = storedHistory.confirmRetirement(clusterId);
+      case SyncRequest.GetTopology _ -> {
+        SyncResponse response = storedHistory.reportTopology();
         yield () -> response;
       }
       case SyncRequest.ConfirmStored(long ledgerSize) -> {

@@ -9,6 +9,7 @@ import io.kestrel.ledger.MemberRole;
 import io.kestrel.ledger.MemberState;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Voter;
 import java.util.List;
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
  *
  * <p>A cluster stores a history once f + 1 of its current voters confirm it at the same time. A
  * removed member needs that of its own cluster, and a replica of a retired cluster needs it of a
- * majority of the others. Each departure needs its own handover.
+ * majority of the acceptors of one later network epoch. Each departure needs its own handover.
  *
  * <p>Peers stop serving a cancelled learner, which may therefore never execute its cancellation. So
  * a learner that executes nothing asks the voters whether they still list it.
@@ -157,14 +158,21 @@ public final class HistoryHandover {
     if (needsPrefixConfirmation()) {
       var prefixRequest =
           new SyncRequest.ConfirmStored(getOwnCluster().getHistory().getRetentionFloor());
-      ledger.getTopology().clusterIds().stream()
+      streamPrefixHolderIds()
           .flatMap(this::streamPrefixWitnesses)
           .forEach(
               voter ->
                   prefixConfirmations.renewConfirmation(
                       voter, prefixRequest, this::countConfirmations));
     }
-    pollNextRetirement();
+    pollNextTopology();
+  }
+
+  /** Every non-acceptor may be lost, so another cluster's copy counts only if it is an acceptor. */
+  private Stream<Integer> streamPrefixHolderIds() {
+    Topology topology = ledger.getTopology();
+    return topology.clusterIds().stream()
+        .filter(clusterId -> clusterId == ownClusterId || topology.isAcceptor(clusterId));
   }
 
   /**
@@ -179,28 +187,23 @@ public final class HistoryHandover {
         .filter(voter -> storesPrefix || (isRetiring && confirmations.hasConfirmed(voter)));
   }
 
-  /** Asks a cluster that stores the history about one that has not confirmed it, in rotation. */
-  private void pollNextRetirement() {
-    List<Integer> successorIds = listSuccessorIds();
-    List<Integer> silentIds =
-        successorIds.stream().filter(clusterId -> !hasConfirmed(clusterId)).toList();
-    if (!silentIds.isEmpty()) {
-      int clusterId = silentIds.get(Math.floorMod(pollIndex++, silentIds.size()));
-      successorIds.stream()
-          .filter(this::hasConfirmed)
-          .findFirst()
-          .ifPresent(witnessId -> remainingClusters.pollRetirement(clusterId, witnessId));
+  /** Asks the clusters that store the history, in rotation, whether the acceptors have changed. */
+  private void pollNextTopology() {
+    List<Integer> witnessIds = listSuccessorIds().stream().filter(this::hasConfirmed).toList();
+    if (!getOwnCluster().isListed() && !witnessIds.isEmpty()) {
+      remainingClusters.pollTopology(witnessIds.get(Math.floorMod(pollIndex++, witnessIds.size())));
     }
   }
 
   private void countConfirmations() {
-    List<Integer> successorIds = listSuccessorIds();
+    List<Integer> confirmedIds = listSuccessorIds().stream().filter(this::hasConfirmed).toList();
     complete |=
-        successorIds.stream().filter(this::hasConfirmed).count() > successorIds.size() / 2
+        (getOwnCluster().isListed()
+                ? confirmedIds.contains(ownClusterId)
+                : remainingClusters.getTopology().hasMajority(confirmedIds::contains))
             && !(getOwnCluster().isListed() && awaitsOtherRegions.getAsBoolean())
             && (!needsPrefixConfirmation()
-                || ledger.getTopology().clusterIds().stream()
-                    .anyMatch(id -> hasConfirmed(prefixConfirmations, id)));
+                || streamPrefixHolderIds().anyMatch(id -> hasConfirmed(prefixConfirmations, id)));
   }
 
   /** The confirmations for a retired cluster always cover the successors' archives. */

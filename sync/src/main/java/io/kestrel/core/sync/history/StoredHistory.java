@@ -127,11 +127,8 @@ public final class StoredHistory {
     return readBacks.listAwaitedMembers();
   }
 
-  public SyncResponse confirmRetirement(int clusterId) {
-    ClusterState cluster = ledger.findCluster(clusterId);
-    return cluster != null && cluster.getStatus() == ClusterStatus.RETIRED
-        ? new SyncResponse.Stored()
-        : new SyncResponse.Unavailable();
+  public SyncResponse reportTopology() {
+    return new SyncResponse.ExecutedTopology(ledger.getTopology());
   }
 
   /** Confirms the archive too, on which the retirement of another region relies. */

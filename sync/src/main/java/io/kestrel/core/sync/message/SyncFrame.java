@@ -3,6 +3,7 @@ package io.kestrel.core.sync.message;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.genesis.Topology;
 
 /**
  * The wire form of a {@link SyncMessage}.
@@ -34,7 +35,8 @@ public record SyncFrame(long requestId, SyncMessage message) implements Encodabl
           case GET_OFFER -> SyncRequest.GetOffer.decode(reader);
           case GET_CHUNK -> SyncRequest.GetChunk.decode(reader);
           case GET_ENTRIES -> SyncRequest.GetEntries.decode(reader);
-          case CONFIRM_RETIRED -> SyncRequest.ConfirmRetired.decode(reader);
+          case GET_TOPOLOGY -> new SyncRequest.GetTopology();
+          case TOPOLOGY -> new SyncResponse.ExecutedTopology(Topology.decode(reader));
           case CONFIRM_UNLISTED -> SyncRequest.ConfirmUnlisted.decode(reader);
           case CONFIRM_STORED -> SyncRequest.ConfirmStored.decode(reader);
           case CONFIRM_EPOCH_STORED -> SyncRequest.ConfirmEpochStored.decode(reader);

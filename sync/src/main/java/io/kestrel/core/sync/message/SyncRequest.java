@@ -343,21 +343,15 @@ public sealed interface SyncRequest extends SyncMessage {
     }
   }
 
-  /** Asks a replica to confirm that it has executed the retirement of {@code clusterId}. */
-  record ConfirmRetired(int clusterId) implements SyncRequest {
-    static ConfirmRetired decode(ByteReader reader) {
-      return new ConfirmRetired(reader.readShort());
-    }
-
+  /** Asks a replica for the topology that it has executed. Anyone may ask. */
+  record GetTopology() implements SyncRequest {
     @Override
     public Type getType() {
-      return Type.CONFIRM_RETIRED;
+      return Type.GET_TOPOLOGY;
     }
 
     @Override
-    public void encode(ByteWriter writer) {
-      writer.writeShort(clusterId);
-    }
+    public void encode(ByteWriter writer) {}
   }
 
   /**

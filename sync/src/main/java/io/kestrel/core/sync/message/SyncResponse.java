@@ -11,6 +11,7 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.Signature;
+import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.merkle.MerkleProof;
 import io.kestrel.protocol.receipt.AdditionStatement;
 import io.kestrel.protocol.receipt.Certified;
@@ -281,6 +282,19 @@ public sealed interface SyncResponse extends SyncMessage {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeLong(size);
+    }
+  }
+
+  /** The peer's newest topology. */
+  record ExecutedTopology(Topology topology) implements SyncResponse {
+    @Override
+    public Type getType() {
+      return Type.TOPOLOGY;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.write(topology);
     }
   }
 

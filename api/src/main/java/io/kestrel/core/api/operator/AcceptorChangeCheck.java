@@ -6,11 +6,9 @@ import io.kestrel.core.api.call.StageQueries;
 import io.kestrel.core.api.read.ReadSteps;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
+import io.kestrel.protocol.command.AcceptorChange;
 import io.kestrel.protocol.command.Command;
-import io.kestrel.protocol.command.Operation;
-import io.kestrel.protocol.command.RegionOperation;
-import java.util.ArrayList;
-import java.util.List;
+import io.kestrel.protocol.genesis.Topology;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -19,13 +17,17 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One call's wait until the regions that a retirement leaves are live and store the history. */
-final class RetirementCheck {
+/** One call's wait until the acceptors that a command leaves are live and store the history. */
+final class AcceptorChangeCheck {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final String INCOMPLETE_HISTORY_REFUSAL =
-      "none of the remaining regions confirms that it holds the whole history. Wait for their"
+      "none of the remaining acceptors confirms that it holds the whole history. Wait for their"
           + " backfill, and check their archives; or add --allow-incomplete-history if the region"
           + " is lost for good.";
+
+  private static final String UNCONFIRMED_ACCEPTORS_REFUSAL =
+      "each promoted region, and a majority of the new acceptors, must confirm that it holds the"
+          + " whole history. Wait for their backfill, and check their archives.";
 
   /** The checks that have not passed, in the order in which their refusals take precedence. */
   private enum Precondition {
@@ -39,36 +41,27 @@ final class RetirementCheck {
   /** The value is null until the stage has replied. */
   private final Map<Precondition, @Nullable String> refusals = new TreeMap<>();
 
-  RetirementCheck(Call call, ReadSteps steps) {
+  AcceptorChangeCheck(Call call, ReadSteps steps) {
     this.call = call;
     this.steps = steps;
   }
 
-  static List<Integer> listRetiredIds(Command command) {
-    List<Integer> clusterIds = new ArrayList<>();
-    for (Operation operation : command.operations()) {
-      if (operation instanceof RegionOperation.RetireRegion retirement) {
-        clusterIds.add(retirement.clusterId());
-      }
-    }
-    return clusterIds;
-  }
-
   /** Runs {@code step} once the preconditions hold, or once the command {@code hasOutcome}. */
-  void awaitCheck(Command command, BooleanSupplier hasOutcome, Runnable step) {
-    List<Integer> retiredIds = listRetiredIds(command);
-    if (!retiredIds.isEmpty()) {
+  void awaitCheck(Command command, Topology topology, BooleanSupplier hasOutcome, Runnable step) {
+    AcceptorChange change = AcceptorChange.derive(topology, command);
+    if (change != null) {
       pollRefusal(
-          Precondition.LIVENESS,
-          steps.ordering,
-          ordering -> ordering.startRetirementCheck(command));
-      if (!call.getFrame().getSubmitCommand().getAllowIncompleteHistory()) {
+          Precondition.LIVENESS, steps.ordering, ordering -> ordering.startAcceptorCheck(command));
+      boolean setsAcceptors = change.selection() != null;
+      if (setsAcceptors || !call.getFrame().getSubmitCommand().getAllowIncompleteHistory()) {
         pollRefusal(
             Precondition.HISTORY,
             steps.execution,
             execution -> {
-              BooleanSupplier keepsHistory = execution.startRetirementPoll(retiredIds);
-              return () -> keepsHistory.getAsBoolean() ? null : INCOMPLETE_HISTORY_REFUSAL;
+              BooleanSupplier keepsHistory = execution.startHistoryPoll(change);
+              String refusal =
+                  setsAcceptors ? UNCONFIRMED_ACCEPTORS_REFUSAL : INCOMPLETE_HISTORY_REFUSAL;
+              return () -> keepsHistory.getAsBoolean() ? null : refusal;
             });
       }
     }

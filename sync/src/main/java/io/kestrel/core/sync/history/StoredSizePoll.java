@@ -8,43 +8,37 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Voter;
 import io.kestrel.protocol.runtime.Scheduler;
-import java.util.List;
 
 /**
- * Finds out whether f + 1 voters of one of the clusters that a retirement leaves store the history
- * up to the poll's start. Used on the execution stage.
+ * Finds out which clusters store the first entries of the ledger, without a gap. Used on the
+ * execution stage.
  */
-public final class RetirementPoll {
-  private final List<Integer> retiredIds;
+public final class StoredSizePoll {
+
   private final PublicKey identityKey;
   private final Ledger ledger;
   private final StoredHistory storedHistory;
   private final Confirmations confirmations;
   private final long ledgerSize;
 
-  public RetirementPoll(
-      List<Integer> retiredIds,
+  public StoredSizePoll(
+      long ledgerSize,
       PublicKey identityKey,
       Ledger ledger,
       StoredHistory storedHistory,
       SyncClient client,
       Scheduler scheduler) {
-    this.retiredIds = retiredIds;
+
     this.identityKey = identityKey;
     this.ledger = ledger;
     this.storedHistory = storedHistory;
     this.confirmations = new Confirmations(client, scheduler);
-    this.ledgerSize = ledger.getSize();
+    this.ledgerSize = ledgerSize;
   }
 
-  /** Returns the answer so far, and asks the voters again. */
-  public boolean confirmHistory() {
-    return ledger.getTopology().clusterIds().stream()
-        .filter(clusterId -> !retiredIds.contains(clusterId))
-        .anyMatch(clusterId -> pollCluster(ledger.getConfiguration(clusterId)));
-  }
-
-  private boolean pollCluster(Configuration configuration) {
+  /** Returns whether f + 1 voters of the cluster have just confirmed, and asks the others again. */
+  public boolean pollCluster(int clusterId) {
+    Configuration configuration = ledger.getConfiguration(clusterId);
     int confirmedCount = 0;
     for (Voter voter : configuration.voters()) {
       PublicKey key = voter.getIdentityKey();
