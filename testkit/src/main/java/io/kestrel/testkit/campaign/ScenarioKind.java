@@ -18,6 +18,7 @@ public enum ScenarioKind {
   RUNS,
   MOVES,
   COMBINED,
+  ACCEPTORS,
   /** {@link #COMBINED} with uniform draws of absences, which may follow a move closely, or none. */
   ABSENCES,
   /** {@link #MIXED} with reservations, groups, returns and freezes in its traffic. */
@@ -44,6 +45,7 @@ public enum ScenarioKind {
       case MOVES -> new BankMoveScenario(seed);
       case COMBINED -> new CombinedScenario(seed);
       case ABSENCES -> new CombinedScenario(seed, /* hasUniformAbsences= */ true);
+      case ACCEPTORS -> new AcceptorScenario(seed);
       case RUNS -> new IdRunScenario(seed);
     };
   }

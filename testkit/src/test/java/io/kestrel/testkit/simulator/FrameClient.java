@@ -152,6 +152,10 @@ final class FrameClient implements FrameSink {
     return authenticate(createAuthentication(Role.ROLE_OPERATOR, 0, key));
   }
 
+  long getNetworkTimeMillis() {
+    return listFrames(ServerFrame::hasState).getLast().getState().getNetworkTimeMillis();
+  }
+
   long getChainTimeMillis() {
     return listFrames(ServerFrame::hasState).getLast().getState().getChainTimeMillis();
   }

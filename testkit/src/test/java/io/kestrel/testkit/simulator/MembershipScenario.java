@@ -54,13 +54,18 @@ abstract class MembershipScenario {
   Simulation simulation;
   int genesisRulesVersion = Rules.LATEST;
 
+  /** The acceptors of the genesis; all regions if it is empty. */
+  List<Integer> genesisAcceptorIds = List.of();
+
   /**
    * Creates a network whose sync messages pass through {@link #interceptor}, without starting it.
    */
   void createNetwork(UnaryOperator<SimulationSettings> adjustment, int... voterCounts) {
+    SimulationSettings settings = adjustment.apply(SimulationSettings.create(SEED, voterCounts));
     simulation =
-        new Simulation(
-            adjustment.apply(SimulationSettings.create(SEED, voterCounts)), genesisRulesVersion);
+        genesisAcceptorIds.isEmpty()
+            ? new Simulation(settings, genesisRulesVersion)
+            : new Simulation(settings, genesisAcceptorIds, null);
     simulation.getReplicas().forEach(this::installHooks);
   }
 

@@ -51,8 +51,9 @@ public final class LedgerLookups {
       return null;
     }
     // A call that waited here during the retirement is repeated at the successor.
-    boolean isRetired =
-        ledger.getClusters().get(clusterId).getRetirementPosition() != Entry.NO_POSITION;
+    // A joiner's ledger may not list its own region yet.
+    ClusterState own = ledger.findCluster(clusterId);
+    boolean isRetired = own != null && own.getRetirementPosition() != Entry.NO_POSITION;
     String region = ledger.getClusters().get(homeClusterId).getName();
     return Failure.newBuilder()
         .setCode(ErrorCode.WRONG_REGION)
