@@ -17,9 +17,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The refusals of a backlog leave the connection's thread to its sockets and timers. */
 class RefusalBacklogTest extends ScriptedTestBase {
-  /** Exceeds the initial window of 4,096 requests, and its first growth. */
-  private static final int WINDOW_TRANSFER_COUNT = 5_200;
-
   private static final int BACKLOG_COUNT = 6_000;
   private static final int MAX_REFUSALS_PER_TASK = 2_048;
 
@@ -104,7 +101,7 @@ class RefusalBacklogTest extends ScriptedTestBase {
         hasStateFile ? builder.stateFile(directory.resolve("client.state")) : builder);
   }
 
-  /** Returns the outcomes of transfers that wait behind a window of unanswered requests. */
+  /** Returns the outcomes of transfers that wait behind an unanswered request. */
   private List<CompletableFuture<Outcome>> submitBacklog(RegionConnection connection) {
     BankClient bank = openActiveBank(connection);
     getHome()
@@ -113,9 +110,9 @@ class RefusalBacklogTest extends ScriptedTestBase {
             voter ->
                 voter.overrideCalls(
                     call -> call.hasSubmit() ? ServerFrame.getDefaultInstance() : null));
-    for (int count = 0; count < WINDOW_TRANSFER_COUNT; count++) {
-      assertThat(bank.submit(createTransfer(1))).isNotDone();
-    }
+    getHome().getVoters().forEach(voter -> voter.announceCredit(1));
+    scheduler.advance(Duration.ofMillis(10));
+    assertThat(bank.submit(createTransfer(1))).isNotDone();
     return Stream.generate(
             () -> bank.submit(createTransfer(1)).whenComplete((outcome, failure) -> refusalCount++))
         .limit(BACKLOG_COUNT)

@@ -26,12 +26,10 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SubmissionTest extends ScriptedTestBase {
   private static final Duration ONE_COMMIT = ScriptedCluster.COMMIT_DELAY.plusMillis(20);
@@ -90,25 +88,6 @@ class SubmissionTest extends ScriptedTestBase {
         .extracting(request -> request.getTransfer(0).id())
         .containsExactly(new UUID(7, 0), new UUID(7, 1), new UUID(7, 2));
     outcomes.forEach(outcome -> assertSaved(outcome, ONE_COMMIT));
-  }
-
-  @Test
-  void smallestWindowAdmitsGroupsUpToItsWeight() {
-    RegionConnection connection = openConnection(createBuilder());
-    BankClient bank = openMigratedBank(connection);
-    scheduler.advance(Duration.ofSeconds(1));
-    // One slow receipt shrinks the window to 256 requests.
-    getHome().getVoters().forEach(voter -> voter.delayReceipts(Duration.ofMillis(1500)));
-    assertSaved(bank.submit(createTransfer(1)), Duration.ofSeconds(3));
-    scheduler.advance(Duration.ofMillis(400));
-    long initialCount = connection.getStatistics().transferCount();
-
-    for (int index = 0; index < 2_500; index++) {
-      assertThat(bank.submit(createGroup(index)).isDone()).isFalse();
-    }
-    scheduler.advance(Duration.ofMillis(50));
-
-    assertThat(connection.getStatistics().transferCount() - initialCount).isEqualTo(2_048);
   }
 
   @Test
@@ -193,35 +172,6 @@ class SubmissionTest extends ScriptedTestBase {
   }
 
   @Test
-  void sendsLargerRequestsOnlyWhileTheClusterHasABacklog() {
-    getHome().getVoters().forEach(ScriptedReplica::markBanksStartedMigrated);
-    assertLargerRequestsOnlyDuringABacklog();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Each request of an unmigrated bank waits for a current read.",
-      withExceptions = AssertionError.class)
-  void unmigratedBankSendsLargerRequestsOnlyWhileTheClusterHasABacklog() {
-    assertLargerRequestsOnlyDuringABacklog();
-  }
-
-  private void assertLargerRequestsOnlyDuringABacklog() {
-    RegionConnection connection =
-        openConnection(createBuilder().settings(ClientSettings.DEFAULT.withLinger(Duration.ZERO)));
-    BankClient bank = openActiveBank(connection);
-    LongSupplier countRequestsOfOneSecond = () -> countRequestsOfOneSecond(connection, bank);
-
-    getHome().getVoters().forEach(voter -> voter.delayReceipts(Duration.ofSeconds(3)));
-    assertThat(countRequestsOfOneSecond.getAsLong()).isGreaterThan(600);
-    assertThat(countRequestsOfOneSecond.getAsLong()).isLessThan(20);
-
-    getHome().getVoters().forEach(voter -> voter.delayReceipts(Duration.ZERO));
-    scheduler.advance(Duration.ofSeconds(5));
-    assertThat(countRequestsOfOneSecond.getAsLong()).isEqualTo(1000);
-  }
-
-  @Test
   void spreadsBanksEvenlyOverTwoVoters() {
     RegionConnection connection = openConnection(createBuilder());
     List<BankClient> banks =
@@ -265,21 +215,6 @@ class SubmissionTest extends ScriptedTestBase {
     Transfer transfer = createTransfer(1).withAlternateId(new UUID(7, 7));
 
     assertThat(await(openBank(createBuilder()).submit(transfer))).isInstanceOf(Outcome.Saved.class);
-  }
-
-  @Test
-  void keepsLargeRequestsUnsentOnceTheirWeightFillsTheWindow() {
-    getHome().getVoters().forEach(voter -> voter.markBanksStartedMigrated());
-    RegionConnection connection = openConnection(createBuilder());
-    BankClient bank = openActiveBank(connection);
-    getHome().getVoters().forEach(voter -> voter.hang());
-
-    for (int index = 0; index < 250_000; index++) {
-      assertThat(bank.submit(createTransfer(1)).isDone()).isFalse();
-    }
-    scheduler.advance(Duration.ofMillis(50));
-
-    assertThat(connection.getStatistics().transferCount()).isBetween(120_000L, 170_000L);
   }
 
   @Test

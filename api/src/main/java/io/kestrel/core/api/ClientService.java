@@ -1,5 +1,6 @@
 package io.kestrel.core.api;
 
+import io.kestrel.core.api.admission.AdmissionGate;
 import io.kestrel.core.api.call.ExecutedState;
 import io.kestrel.core.api.call.FrameSink;
 import io.kestrel.core.api.call.StageQueries;
@@ -28,6 +29,7 @@ import io.kestrel.core.api.read.StatementScans;
 import io.kestrel.core.api.submission.Submissions;
 import io.kestrel.core.api.submission.TransferLookups;
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.ShareMechanism;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.stage.ApiToExecution;
 import io.kestrel.core.stage.ApiToOrdering;
@@ -41,6 +43,7 @@ import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.ledger.LedgerView;
 import io.kestrel.protocol.api.ConfigurationProofs;
 import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.command.RulesReport;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
@@ -83,6 +86,7 @@ public final class ClientService implements SessionAcceptor, ExecutionToApi, Ord
   private final ExecutedState state;
   private final CheckpointCertifier certifier;
   private final CheckpointSampler sampler = new CheckpointSampler();
+  private final AdmissionGate gate;
   private final CallRouter router;
   private final SessionTable sessions;
   private final BalanceIndexer balanceIndexer;
@@ -93,6 +97,7 @@ public final class ClientService implements SessionAcceptor, ExecutionToApi, Ord
       SigningContext signing,
       ExecutedState state,
       Backend backend,
+      ShareMechanism shareMechanism,
       ReplicaStorage storage,
       Environment environment) {
     EntryStore store = storage.entries();
@@ -122,12 +127,13 @@ public final class ClientService implements SessionAcceptor, ExecutionToApi, Ord
     this.balanceIndexer = new BalanceIndexer(storage.balanceIndex(), store, environment.workers());
     StatementReads statements = new StatementReads(state, store, balanceIndexer, signer, steps);
     IdLookups ids = new IdLookups(backend.idLookup(), steps);
+    this.gate = new AdmissionGate(state, shareMechanism, environment);
     this.router =
         new CallRouter(
             state,
             new ReadAdmission(steps.execution, scheduler),
             steps,
-            new Submissions(state, backend.submissions(), certifier, environment),
+            new Submissions(state, backend.submissions(), gate, certifier, environment),
             new Feeds(state, store, steps.execution),
             new EntryReads(state, store, steps),
             statements,
@@ -172,7 +178,13 @@ public final class ClientService implements SessionAcceptor, ExecutionToApi, Ord
     }
     return new ApiStatus(
         !refusesWrites && (router.submissions().hasOpenCalls() || certifier.hasWaits()),
-        router.submissions().getCommitLatency());
+        router.submissions().getCommitLatency(),
+        gate.sampleStatus());
+  }
+
+  @Override
+  public void onOwnBatchCertified(long height, Payload payload) {
+    gate.onOwnBatchCertified(height, payload);
   }
 
   @Override
@@ -183,6 +195,7 @@ public final class ClientService implements SessionAcceptor, ExecutionToApi, Ord
     for (OwnBatch batch : ownBatches) {
       router.submissions().onOwnBatchExecuted(batch.payload(), batch.firstPosition());
     }
+    gate.finishCompletions();
     router.feeds().pushEntries(previousSize);
     router.steps().recheckConditions();
     balanceIndexer.startUpdate();

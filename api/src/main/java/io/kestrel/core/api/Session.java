@@ -12,7 +12,10 @@ public interface Session {
   /** Returns whom the stream's resources are charged to, or {@link HolderTable#ANONYMOUS}. */
   String getHolderName();
 
-  /** Returns for how long the transport must read no call, because too many were wasted. */
+  /**
+   * Returns for how long the transport must read no call, because too many were wasted or the bank
+   * ignores its share.
+   */
   long getPauseNanos();
 
   /** Reports that {@link FrameSink#isWritable} has turned true. */

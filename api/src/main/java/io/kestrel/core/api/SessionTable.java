@@ -245,7 +245,9 @@ final class SessionTable {
 
     @Override
     public long getPauseNanos() {
-      return getWastedCallBudget().getDelayNanos();
+      return Math.max(
+          getWastedCallBudget().getDelayNanos(),
+          session.getPauseNanos(environment.scheduler().getMonotonicNanos()));
     }
 
     private TokenBucket getWastedCallBudget() {

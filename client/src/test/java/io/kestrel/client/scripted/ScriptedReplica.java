@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.kestrel.client.transport.FrameListener;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.api.Share;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.PrivateKey;
 import io.kestrel.protocol.membership.Member;
@@ -92,6 +93,15 @@ public final class ScriptedReplica {
   public void hang() {
     filterOutput(frame -> null);
     overrideCalls(call -> ServerFrame.getDefaultInstance());
+  }
+
+  /** Tells the open sessions the cost that each bank may have open here. */
+  public void announceCredit(int credit) {
+    announceShare(Share.newBuilder().setCredit(credit).build());
+  }
+
+  public void announceShare(Share share) {
+    pushFrame(ServerFrame.newBuilder().setShare(share));
   }
 
   public void crash() {

@@ -33,6 +33,7 @@ public record ReplicaSettings(
     long orderingTimeoutNanos,
     long backfillBytesPerSecond,
     boolean everyVoterChecks,
+    ShareMechanism shareMechanism,
     WideAreaPayloads wideAreaPayloads) {
   public static ReplicaSettings createDefault(int clusterId, List<String> seedAddresses) {
     return new ReplicaSettings(
@@ -46,6 +47,7 @@ public record ReplicaSettings(
         TimeUnit.MILLISECONDS.toNanos(1400),
         400_000_000,
         false,
+        ShareMechanism.CREDITS,
         WideAreaPayloads.ONE_COPY);
   }
 }

@@ -1,5 +1,6 @@
 package io.kestrel.core.stage;
 
+import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.LatencyHistogram;
 import java.util.List;
@@ -33,7 +34,13 @@ public interface OrderingToApi {
    * @param isServingSubmissions whether a client waits here for a receipt that is likely to come
    * @param commitLatency the times from a request's arrival to the execution of its last transfer
    */
-  record ApiStatus(boolean isServingSubmissions, LatencyHistogram.Totals commitLatency) {}
+  record ApiStatus(
+      boolean isServingSubmissions,
+      LatencyHistogram.Totals commitLatency,
+      AdmissionStatus admission) {}
 
   ApiStatus exchangeStatus(WriteStatus status);
+
+  /** Reports a batch with requests, for the measurement of their delays. Some may be omitted. */
+  void onOwnBatchCertified(long height, Payload payload);
 }

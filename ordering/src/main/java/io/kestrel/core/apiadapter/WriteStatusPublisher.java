@@ -7,6 +7,7 @@ import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.chain.ViewHolder;
 import io.kestrel.core.proposal.BatchPacer;
+import io.kestrel.core.stage.AdmissionStatus;
 import io.kestrel.core.stage.OrderingToApi;
 import io.kestrel.core.stage.StagePort;
 import io.kestrel.protocol.batch.CertifiedBatch;
@@ -19,6 +20,9 @@ import io.kestrel.protocol.runtime.LatencyHistogram;
  * in flight; the one that is due meanwhile follows the reply. Used on the ordering stage.
  */
 public final class WriteStatusPublisher implements ChainListener {
+  /** One status, and the reports of batches. */
+  public static final int PORT_CAPACITY = 32;
+
   private final StagePort<OrderingToApi> api;
   private final ChainStore chains;
   private final ViewHolder executed;
@@ -26,7 +30,7 @@ public final class WriteStatusPublisher implements ChainListener {
   private final WriteAvailability availability;
   private final BatchPacer pacer;
   private OrderingToApi.ApiStatus apiStatus =
-      new OrderingToApi.ApiStatus(false, new LatencyHistogram().getTotals());
+      new OrderingToApi.ApiStatus(false, new LatencyHistogram().getTotals(), AdmissionStatus.IDLE);
   private boolean isDraining;
   private boolean isDrainAcknowledged;
   private boolean hasPublishedRefusal;
@@ -64,9 +68,19 @@ public final class WriteStatusPublisher implements ChainListener {
     return apiStatus.commitLatency();
   }
 
-  /** Ends a refusal without waiting for the tick. */
+  public AdmissionStatus getAdmissionStatus() {
+    return apiStatus.admission();
+  }
+
+  /** Feeds the API's admission, and ends a refusal without waiting for the tick. */
   @Override
   public void onBatchAppended(Chain chain, CertifiedBatch batch, Payload payload) {
+    if (chain.getClusterId() == chains.getOwnClusterId()
+        && !payload.requests().isEmpty()
+        && !api.isFull()) {
+      long height = chain.getHeight();
+      api.send(target -> target.onOwnBatchCertified(height, payload));
+    }
     if (hasPublishedRefusal && availability.findRefusal() == null) {
       publishStatus();
     }

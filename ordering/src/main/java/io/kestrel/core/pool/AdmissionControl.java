@@ -16,15 +16,9 @@ import org.jspecify.annotations.Nullable;
  * Admits the requests of this replica's clients to the pool, before any signature is checked.
  *
  * <p>What exceeds the {@link AdmissionWindow} waits in the {@link AdmissionQueue}, where no peer
- * has seen it and no timer counts it against the leader. A bank whose requests keep missing their
- * turns there exceeds its fair share, and gets {@code OVERLOADED}. See journal/admission.md.
+ * has seen it and no timer counts it against the leader.
  */
 final class AdmissionControl {
-  /** How long others may be admitted ahead of a bank's oldest request before it is overloaded. */
-  private static final long MAX_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  private static final int MAX_STALLED_WINDOW_COUNT = 2;
-
   /** Longer than a change of leader. */
   private static final long QUEUE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
@@ -78,22 +72,9 @@ final class AdmissionControl {
   }
 
   void enqueueOrRefuse(Request request, SubmissionListener listener) {
-    AdmissionQueue.Entry oldest = queue.findOldestEntry(request.getHeader().bankId());
-    if (oldest != null && isBacklogged(oldest)) {
-      refuseRequest(listener, oldest);
-      return;
-    }
     queue.addEntry(
         new AdmissionQueue.Entry(
             request, listener, CheckCost.estimateMicros(request), scheduler.getMonotonicNanos()));
-  }
-
-  /** A short stall admits nothing, and counts only once the queue is too long to drain quickly. */
-  private boolean isBacklogged(AdmissionQueue.Entry oldest) {
-    boolean isQueueLong =
-        queue.getCostMicros() > MAX_STALLED_WINDOW_COUNT * window.getLimitMicros();
-    return oldest.arrivalNanos() + MAX_BACKLOG_NANOS
-        < (isQueueLong ? scheduler.getMonotonicNanos() : lastDequeueNanos);
   }
 
   /** Records that a request is certified, or that its check has shown it to need no batch. */

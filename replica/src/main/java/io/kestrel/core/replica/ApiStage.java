@@ -59,7 +59,8 @@ final class ApiStage {
             fromExecution,
             environment.diagnostics());
     StagePort<OrderingToApi> fromOrdering =
-        links.createPort("api_statuses", StageId.ORDERING, StageId.API, 1);
+        links.createPort(
+            "api_statuses", StageId.ORDERING, StageId.API, WriteStatusPublisher.PORT_CAPACITY);
     statusPublisher =
         new WriteStatusPublisher(
             fromOrdering,
@@ -109,6 +110,7 @@ final class ApiStage {
                 state.directory.getIdentityKey(),
                 RulesReport.create(
                     context.signing(), clusterId, context.identityKey(), Rules.LATEST)),
+            context.settings().shareMechanism(),
             context.storage(),
             environment);
     fromExecution.bind(service);

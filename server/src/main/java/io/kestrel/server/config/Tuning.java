@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.runtime.ReplicaSettings;
+import io.kestrel.core.runtime.ShareMechanism;
 import io.kestrel.core.runtime.WideAreaPayloads;
 import io.kestrel.server.runtime.StageThreads;
 import io.kestrel.support.InputException;
@@ -20,6 +21,7 @@ public record Tuning(
     long orderingTimeoutNanos,
     long backfillBytesPerSecond,
     boolean everyVoterChecks,
+    ShareMechanism shareMechanism,
     WideAreaPayloads wideAreaPayloads,
     int verificationThreadCount,
     int stageThreadCount) {
@@ -46,6 +48,7 @@ public record Tuning(
           "ordering_timeout_ms",
           "backfill_bytes_per_s",
           "every_voter_checks",
+          "share_mechanism",
           "wide_area_payloads",
           "verification_threads",
           "stage_threads");
@@ -82,6 +85,10 @@ public record Tuning(
             table
                 .getChild("every_voter_checks")
                 .readOrDefault(defaults.everyVoterChecks(), TomlValue::getBoolean),
+            table
+                .getChild("share_mechanism")
+                .readOrDefault(
+                    defaults.shareMechanism(), value -> value.getEnum(ShareMechanism.class)),
             table
                 .getChild("wide_area_payloads")
                 .readOrDefault(
@@ -132,6 +139,7 @@ public record Tuning(
         orderingTimeoutNanos,
         backfillBytesPerSecond,
         everyVoterChecks,
+        shareMechanism,
         wideAreaPayloads);
   }
 }

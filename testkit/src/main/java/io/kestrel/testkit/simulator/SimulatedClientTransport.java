@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimulatedClientTransport implements FrameTransport {
   private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int FRAMES_PER_READ = 16;
 
   private final Simulation simulation;
   private final Host host;
@@ -99,6 +100,11 @@ final class SimulatedClientTransport implements FrameTransport {
     private @Nullable Session session;
     private boolean closed;
 
+    // The replica's side: what it has received and not read.
+    private final Deque<Consumer<Session>> unreadEvents = new ArrayDeque<>();
+    private int readFrameCount;
+    private @Nullable SimulatedStage apiStage;
+
     Stream(@Nullable SimulatedReplica replica, FrameListener listener) {
       this.replica = replica;
       this.listener = listener;
@@ -112,7 +118,7 @@ final class SimulatedClientTransport implements FrameTransport {
       }
       SessionAcceptor api = replica.getApi();
       Pipe downstream = new Pipe(replica.getHost(), host, process::runTask);
-      SimulatedStage apiStage = server.getStage(StageId.API);
+      apiStage = server.getStage(StageId.API);
       upstream = new Pipe(host, replica.getHost(), apiStage::runTask);
       upstream.send(() -> session = api.openSession(createSink(server, downstream)));
       poll(server, upstream, downstream);
@@ -136,8 +142,35 @@ final class SimulatedClientTransport implements FrameTransport {
 
     private void sendToSession(Consumer<Session> delivery) {
       if (upstream != null && !closed) {
-        upstream.send(() -> delivery.accept(Objects.requireNonNull(session)));
+        upstream.send(
+            () -> {
+              unreadEvents.add(delivery);
+              if (readFrameCount < FRAMES_PER_READ) {
+                readEvents();
+              }
+            });
       }
+    }
+
+    /** Like the server's transport, it asks the session for a pause after each group of frames. */
+    private void readEvents() {
+      Session target = Objects.requireNonNull(session);
+      while (!unreadEvents.isEmpty()) {
+        unreadEvents.remove().accept(target);
+        if (++readFrameCount == FRAMES_PER_READ) {
+          long pauseNanos = target.getPauseNanos();
+          if (pauseNanos > 0) {
+            Objects.requireNonNull(apiStage).schedule(pauseNanos, this::endPause);
+            return;
+          }
+          readFrameCount = 0;
+        }
+      }
+    }
+
+    private void endPause() {
+      readFrameCount = 0;
+      readEvents();
     }
 
     private void poll(SimulatedProcess server, Pipe up, Pipe down) {

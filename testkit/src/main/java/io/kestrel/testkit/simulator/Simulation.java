@@ -8,6 +8,7 @@ import io.kestrel.core.proposal.OrderingStatus;
 import io.kestrel.core.replica.ReplicaStatus;
 import io.kestrel.core.runtime.PinnedConfiguration;
 import io.kestrel.core.runtime.ReplicaSettings;
+import io.kestrel.core.runtime.ShareMechanism;
 import io.kestrel.ledger.EntryReplayer;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.protocol.entry.Entry;
@@ -65,6 +66,7 @@ public final class Simulation {
   private final SimulatedBanks banks;
   private double[][] roundTripsMillis = {};
   private @Nullable Duration failoverTimeout;
+  private ShareMechanism shareMechanism = ShareMechanism.CREDITS;
   private int checkCostFactor = 1;
   private RunLayout runLayout = SimulatedStorage.SETTINGS.runLayout();
 
@@ -452,7 +454,13 @@ public final class Simulation {
         failoverTimeout == null ? defaults.orderingTimeoutNanos() : failoverTimeout.toNanos(),
         defaults.backfillBytesPerSecond(),
         settings.everyVoterChecks(),
+        shareMechanism,
         settings.getPayloads(clusterId));
+  }
+
+  /** Applies to the replicas that start afterwards. */
+  public void setShareMechanism(ShareMechanism mechanism) {
+    shareMechanism = mechanism;
   }
 
   private SimulatedReplica createReplica(int clusterId, boolean firstVoter) {

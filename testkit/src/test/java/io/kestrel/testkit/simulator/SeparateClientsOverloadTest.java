@@ -3,128 +3,143 @@ package io.kestrel.testkit.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.client.BankClient;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.function.Predicate;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.ClientStatistics;
-import io.kestrel.client.Outcome;
-import io.kestrel.client.RegionConnection;
-import io.kestrel.client.Signer;
 import io.kestrel.core.runtime.Environment;
+import io.kestrel.core.runtime.ShareMechanism;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.api.ErrorCode;
-import io.kestrel.protocol.command.RegistryOperation;
-import io.kestrel.protocol.command.Scope;
-import io.kestrel.protocol.entry.EntryKeys;
-import io.kestrel.protocol.genesis.SnapshotInterval;
-import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.server.ServerHooks;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
-import java.util.UUID;
-import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
-import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A step of load beyond a region's signature checks, from banks with their own connections. */
 class SeparateClientsOverloadTest {
   private static final int SIGNATURES_PER_SECOND = 1_000;
   private static final int NORMAL_RATE = SIGNATURES_PER_SECOND / 2;
-  private static final int FIRST_BANK_ID = 100;
   private static final int BANK_COUNT = 100;
 
-  /** Each of these sends 2 transfers a second, a fifth of an equal share of the capacity. */
-  private static final int SMALL_BANK_COUNT = 50;
+  /** Of half of the banks. Each sends a fifth of an equal share of the capacity. */
+  private static final int SMALL_BANKS_RATE = SIGNATURES_PER_SECOND / 10;
 
-  private static final int SMALL_BANKS_RATE = 2 * SMALL_BANK_COUNT;
   private static final int PERIOD_SECONDS = 5;
   private static final long MIN_GOODPUT = SIGNATURES_PER_SECOND * 9 / 10;
   private static final Duration MAX_OUTCOME_DELAY = Duration.ofSeconds(5);
   private static final Duration NORMAL_LATENCY = Duration.ofMillis(250);
-  private static final Duration TIMEOUT = Duration.ofSeconds(40);
 
-  private final Simulation simulation =
-      new Simulation(
-          SimulationSettings.create(1, 4, 4, 4).withSnapshotInterval(SnapshotInterval.DEFAULT));
-  private final RandomGenerator random = simulation.splitRandom();
-  private final List<RegionConnection> connections = new ArrayList<>();
-  private final List<BankClient> banks = new ArrayList<>();
-  private final List<Payment> payments = new ArrayList<>();
-  private final Set<String> connectedAddresses = new HashSet<>();
-
-  /** It keeps no receipt, since those would fill the heap. */
-  private static final class Payment {
-    final UUID id;
-    final boolean isOfSmallBank;
-    final long startNanos;
-    long endNanos = Long.MAX_VALUE;
-    boolean isSaved;
-    @Nullable ErrorCode refusalCode;
-
-    Payment(UUID id, boolean isOfSmallBank, long startNanos) {
-      this.id = id;
-      this.isOfSmallBank = isOfSmallBank;
-      this.startNanos = startNanos;
-    }
-  }
+  private OverloadScenario scenario = new OverloadScenario(BANK_COUNT, SMALL_BANKS_RATE);
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 10})
-  void keepsGoodputWithOneSignaturePerTransfer(int loadFactor) {
-    startNetwork(ClientSettings.DEFAULT.withMaxTransfersPerRequest(1));
+  @CsvSource({"CREDITS, 100, 2", "CREDITS, 100, 10", "CREDITS, 1000, 3", "RATES, 100, 3"})
+  void keepsGoodputWithOneSignaturePerTransfer(
+      ShareMechanism mechanism, int bankCount, int loadFactor) {
+    scenario = new OverloadScenario(bankCount, SMALL_BANKS_RATE);
+    scenario.simulation.setShareMechanism(mechanism);
+    startNetwork(OverloadScenario.UNBATCHED);
 
     for (int period = 0; period < 2; period++) {
-      assertThat(runLoad(loadFactor * SIGNATURES_PER_SECOND, PERIOD_SECONDS))
+      assertThat(scenario.runLoad(loadFactor * SIGNATURES_PER_SECOND, PERIOD_SECONDS))
           .isGreaterThanOrEqualTo(MIN_GOODPUT);
     }
 
     assertRecovery();
-    assertThat(simulation.getLog().getCount("view_changed")).isZero();
+    assertThat(countEvents("view_changed")).isZero();
   }
 
   @Test
   void savesEveryTransferInLargerRequests() {
     startNetwork(ClientSettings.DEFAULT);
 
-    runLoad(5 * SIGNATURES_PER_SECOND, PERIOD_SECONDS);
+    scenario.runLoad(5 * SIGNATURES_PER_SECOND, PERIOD_SECONDS);
 
     assertRecovery();
-    assertThat(payments.stream().filter(payment -> !payment.isSaved).count()).isZero();
-    assertThat(simulation.getLog().getCount("view_changed")).isZero();
+    assertThat(scenario.countPayments(payment -> !payment.isSaved)).isZero();
+    assertThat(countEvents("view_changed")).isZero();
   }
 
   @Test
   void keepsGoodputWhileTheLeaderIsKilled() {
-    startNetwork(ClientSettings.DEFAULT.withMaxTransfersPerRequest(1));
-    runLoad(3 * SIGNATURES_PER_SECOND, 3);
+    startNetwork(OverloadScenario.UNBATCHED);
+    scenario.runLoad(3 * SIGNATURES_PER_SECOND, 3);
 
-    requireNonNull(simulation.findLeader(0)).kill();
+    requireNonNull(scenario.simulation.findLeader(0)).kill();
 
-    assertThat(runLoad(3 * SIGNATURES_PER_SECOND, PERIOD_SECONDS))
+    assertThat(scenario.runLoad(3 * SIGNATURES_PER_SECOND, PERIOD_SECONDS))
         .isGreaterThanOrEqualTo(MIN_GOODPUT);
     assertRecovery();
+  }
+
+  /** Half of the banks are clients of 0.5.0, which resend whatever waits. */
+  @Test
+  void banksThatIgnoreTheirShareHarmNoOthers() {
+    scenario.setIgnoringBanks(bankIndex -> bankIndex % 2 == 1);
+    startNetwork(OverloadScenario.UNBATCHED);
+    scenario.runLoad(3 * SIGNATURES_PER_SECOND, 3);
+    int firstSteadyIndex = scenario.payments.size();
+
+    scenario.runLoad(3 * SIGNATURES_PER_SECOND, PERIOD_SECONDS);
+    scenario.simulation.runFor(MAX_OUTCOME_DELAY);
+
+    Predicate<OverloadScenario.Payment> isCompliant = payment -> payment.bankIndex % 2 == 0;
+    assertThat(scenario.findLatency(1, 0, isCompliant)).isLessThan(MAX_OUTCOME_DELAY);
+    assertThat(scenario.countPayments(isCompliant.and(scenario::isOfSmallBank).and(payment -> !payment.isSaved))).isZero();
+    assertThat(scenario.payments.stream().skip(firstSteadyIndex).filter(isCompliant.and(payment -> payment.isSaved)).count())
+        .as("saved payments of the half that follows its share")
+        .isGreaterThan(PERIOD_SECONDS * MIN_GOODPUT * 4 / 10);
+    assertThat(countEvents("view_changed")).isZero();
+  }
+
+  @Test
+  void sendsNoShareBelowTheCapacity() {
+    startNetwork(OverloadScenario.UNBATCHED);
+    int firstFrameCount = scenario.getShareFrameCount();
+    int firstIndex = scenario.payments.size();
+
+    scenario.runLoad(SIGNATURES_PER_SECOND * 7 / 10, 3);
+    scenario.simulation.runFor(NORMAL_LATENCY);
+
+    assertThat(scenario.getShareFrameCount()).isEqualTo(firstFrameCount);
+    assertThat(scenario.findMaxLatency(firstIndex)).isLessThan(NORMAL_LATENCY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"killed leader", "paused region"})
+  void stallBelowTheCapacityCausesNoRefusal(String stall) {
+    startNetwork(OverloadScenario.UNBATCHED);
+    int rate = SIGNATURES_PER_SECOND * 8 / 10;
+    scenario.runLoad(rate, 1);
+
+    if (stall.equals("killed leader")) {
+      requireNonNull(scenario.simulation.findLeader(0)).kill();
+    } else {
+      scenario.simulation.getReplicas(0).forEach(replica -> replica.setPaused(true));
+      scenario.runLoad(rate, 0.5);
+      scenario.simulation.getReplicas(0).forEach(replica -> replica.setPaused(false));
+    }
+    scenario.runLoad(rate, PERIOD_SECONDS);
+    scenario.simulation.runFor(MAX_OUTCOME_DELAY);
+
+    assertThat(scenario.countPayments(payment -> !payment.isSaved)).isZero();
   }
 
   /** Each round takes longer than the target delay, however little is admitted. */
   @Test
   void slowRoundsAreNoOverload() {
-    startNetwork(ClientSettings.DEFAULT.withMaxTransfersPerRequest(1), SlowAgreement::new);
+    scenario.start(OverloadScenario.UNBATCHED, SlowAgreement::new);
+    scenario.runLoad(NORMAL_RATE, 2);
 
-    runLoad(3 * SIGNATURES_PER_SECOND, 2);
-    int firstSteadyIndex = payments.size();
-    runLoad(3 * SIGNATURES_PER_SECOND, 3);
-    simulation.runFor(MAX_OUTCOME_DELAY);
+    scenario.runLoad(3 * SIGNATURES_PER_SECOND, 2);
+    int firstSteadyIndex = scenario.payments.size();
+    scenario.runLoad(3 * SIGNATURES_PER_SECOND, 3);
+    scenario.simulation.runFor(MAX_OUTCOME_DELAY);
 
-    assertThat(payments.stream().filter(payment -> !payment.isSaved).count()).isZero();
-    assertThat(findMaxLatency(payments.subList(firstSteadyIndex, payments.size())))
-        .isLessThan(Duration.ofSeconds(1));
+    assertThat(scenario.countPayments(payment -> !payment.isSaved)).isZero();
+    assertThat(scenario.findMaxLatency(firstSteadyIndex)).isLessThan(Duration.ofSeconds(1));
   }
 
   private static final class SlowAgreement implements ServerHooks {
@@ -143,133 +158,42 @@ class SeparateClientsOverloadTest {
   }
 
   private void startNetwork(ClientSettings settings) {
-    Duration signatureTime = Duration.ofSeconds(1).dividedBy(SIGNATURES_PER_SECOND);
-    startNetwork(settings, () -> new SlowVerification(signatureTime));
+    scenario.start(settings, SIGNATURES_PER_SECOND);
+    scenario.runLoad(NORMAL_RATE, 2);
   }
 
-  private void startNetwork(ClientSettings settings, Supplier<ServerHooks> hooksFactory) {
-    simulation.getReplicas(0).forEach(replica -> replica.setHooks(hooksFactory.get()));
-    simulation.start();
-    List<RegistryOperation> operations = new ArrayList<>();
-    for (int bankId = FIRST_BANK_ID; bankId < FIRST_BANK_ID + BANK_COUNT; bankId++) {
-      operations.addAll(simulation.getBanks().createAdmission(bankId, 0));
-    }
-    simulation.await(
-        "the banks' admission",
-        simulation.getOperator().submit(Scope.NETWORK, operations),
-        TIMEOUT);
-    simulation.runUntilVotersAreCurrent(TIMEOUT);
-    for (int bankId = FIRST_BANK_ID; bankId < FIRST_BANK_ID + BANK_COUNT; bankId++) {
-      banks.add(openBank(bankId, settings));
-    }
-    connections.forEach(
-        connection -> simulation.await("a connection", connection.awaitReady(), TIMEOUT));
-    runLoad(NORMAL_RATE, 2);
-  }
-
-  private BankClient openBank(int bankId, ClientSettings settings) {
-    RegionConnection connection =
-        simulation.openCustomConnection(
-            "bank-" + bankId,
-            0,
-            builder -> builder.settings(settings),
-            transport ->
-                (address, identityKey, listener) -> {
-                  connectedAddresses.add(address);
-                  return transport.connect(address, identityKey, listener);
-                });
-    connections.add(connection);
-    return connection.openBank(
-        bankId,
-        0,
-        Signer.create(FastSignatureScheme.INSTANCE, simulation.getKeys().getBankKey(bankId)));
-  }
-
-  /** Submits at {@code ratePerSecond}, and returns how many were saved per second meanwhile. */
-  private long runLoad(int ratePerSecond, int seconds) {
-    long startNanos = simulation.getEvents().getNowNanos();
-    for (long index = 0; index < (long) ratePerSecond * seconds; index++) {
-      submitPayment(
-          random.nextInt(ratePerSecond) < SMALL_BANKS_RATE
-              ? random.nextInt(SMALL_BANK_COUNT)
-              : random.nextInt(SMALL_BANK_COUNT, BANK_COUNT));
-      simulation.runFor(Duration.ofSeconds(1).dividedBy(ratePerSecond));
-    }
-    return payments.stream()
-            .filter(payment -> payment.isSaved && payment.endNanos > startNanos)
-            .count()
-        / seconds;
-  }
-
-  private void submitPayment(int bankIndex) {
-    int bankId = FIRST_BANK_ID + bankIndex;
-    UUID id = new UUID(random.nextLong(), random.nextLong());
-    Transfer transfer = new Transfer(id, bankId, 0, 1, "EUR", new byte[0]);
-    simulation.getBanks().recordSigned(transfer);
-    Payment payment =
-        new Payment(id, bankIndex < SMALL_BANK_COUNT, simulation.getEvents().getNowNanos());
-    payments.add(payment);
-    var _ =
-        banks
-            .get(bankIndex)
-            .submit(transfer)
-            .thenAccept(
-                outcome -> {
-                  payment.isSaved = outcome instanceof Outcome.Saved;
-                  payment.refusalCode =
-                      outcome instanceof Outcome.Refused refused ? refused.code() : null;
-                  payment.endNanos = simulation.getEvents().getNowNanos();
-                });
+  private long countEvents(String name) {
+    return scenario.simulation.getLog().getCount(name);
   }
 
   /** Returns to the normal load, and checks the outcomes of the whole run. */
   private void assertRecovery() {
-    runLoad(NORMAL_RATE, 3);
-    int firstRecoveredIndex = payments.size();
-    runLoad(NORMAL_RATE, 1);
-    simulation.runFor(MAX_OUTCOME_DELAY);
+    scenario.runLoad(NORMAL_RATE, 3);
+    int firstRecoveredIndex = scenario.payments.size();
+    scenario.runLoad(NORMAL_RATE, 1);
+    scenario.simulation.runFor(MAX_OUTCOME_DELAY);
 
-    assertThat(findMaxLatency(payments)).isLessThan(MAX_OUTCOME_DELAY);
-    assertThat(findMaxLatency(payments.subList(firstRecoveredIndex, payments.size())))
-        .isLessThan(NORMAL_LATENCY);
+    assertThat(scenario.findMaxLatency(0)).isLessThan(MAX_OUTCOME_DELAY);
+    assertThat(scenario.findMaxLatency(firstRecoveredIndex)).isLessThan(NORMAL_LATENCY);
     assertThat(
-            payments.stream().filter(payment -> payment.isOfSmallBank && !payment.isSaved).count())
+            scenario.countPayments(payment -> scenario.isOfSmallBank(payment) && !payment.isSaved))
         .as("unsaved payments of small banks")
         .isZero();
     assertThat(
-            payments.stream()
+            scenario.payments.stream()
                 .filter(payment -> !payment.isSaved)
                 .map(payment -> payment.refusalCode)
                 .distinct())
         .allMatch(code -> code == ErrorCode.OVERLOADED);
-    assertThat(listRecordedIds())
+    assertThat(scenario.listRecordedIds())
         .isEqualTo(
-            payments.stream()
+            scenario.payments.stream()
                 .filter(payment -> payment.isSaved)
                 .map(payment -> payment.id)
                 .collect(Collectors.toSet()));
-    assertThat(sumStatistics(ClientStatistics::failoverCount))
-        .isLessThan(sumStatistics(ClientStatistics::requestCount) / 4);
-    assertThat(connectedAddresses).hasSameSizeAs(simulation.getReplicas(0));
-    assertThat(simulation.getLog().getCount("term_changed")).isZero();
-  }
-
-  private static Duration findMaxLatency(List<Payment> payments) {
-    return Duration.ofNanos(
-        payments.stream()
-            .mapToLong(payment -> payment.endNanos - payment.startNanos)
-            .max()
-            .orElseThrow());
-  }
-
-  private Set<UUID> listRecordedIds() {
-    return simulation.getOrderChecker().getEntries().stream()
-        .flatMap(entry -> EntryKeys.listKeys(entry.toBytes()).stream())
-        .map(key -> new UUID(key.idHigh(), key.idLow()))
-        .collect(Collectors.toSet());
-  }
-
-  private long sumStatistics(ToLongFunction<ClientStatistics> getCount) {
-    return connections.stream().map(RegionConnection::getStatistics).mapToLong(getCount).sum();
+    assertThat(scenario.sumStatistics(ClientStatistics::failoverCount))
+        .isLessThan(scenario.sumStatistics(ClientStatistics::requestCount) / 4);
+    assertThat(scenario.connectedAddresses).hasSameSizeAs(scenario.simulation.getReplicas(0));
+    assertThat(countEvents("term_changed")).isZero();
   }
 }

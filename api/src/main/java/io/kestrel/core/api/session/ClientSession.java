@@ -43,6 +43,7 @@ public final class ClientSession {
   private long intervalStartTick;
   private int intervalTicks;
   private long lastFrameNanos;
+  private long pauseEndNanos = Long.MIN_VALUE;
 
   /** {@code onRangeQueued} is told whenever an empty queue of proofs gets a range. */
   public ClientSession(
@@ -122,6 +123,15 @@ public final class ClientSession {
   /** Returns the time since the client's last frame. The session must be authenticated. */
   public long getSilenceNanos(long nowNanos) {
     return nowNanos - lastFrameNanos;
+  }
+
+  /** Makes the transport read no further calls before {@code endNanos}. */
+  public void pauseReadingUntil(long endNanos) {
+    pauseEndNanos = endNanos;
+  }
+
+  public long getPauseNanos(long nowNanos) {
+    return Math.max(pauseEndNanos, nowNanos) - nowNanos;
   }
 
   public String getHolderName() {

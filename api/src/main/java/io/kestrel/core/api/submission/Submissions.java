@@ -1,5 +1,7 @@
 package io.kestrel.core.api.submission;
 
+import io.kestrel.core.api.admission.AdmissionGate;
+import io.kestrel.core.api.admission.Ticket;
 import io.kestrel.core.api.call.Call;
 import io.kestrel.core.api.call.CallException;
 import io.kestrel.core.api.call.ExecutedState;
@@ -32,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The open Submit calls. A call waits for each key of its transfers, not for its request, because a
@@ -54,18 +57,33 @@ public final class Submissions {
   /** A retry with a later expiry keeps its turn at the archive only for this long. */
   private static final long MAX_ARCHIVE_WAIT_MILLIS = TimeUnit.SECONDS.toMillis(30);
 
-  private final class Submission extends RequestKeyList {
+  private final class Submission extends RequestKeyList implements Ticket.Listener {
     final ClientSession session;
     final long callId;
     final Principal bank;
     final long arrivalNanos = scheduler.getMonotonicNanos();
     long lastQueuedPosition = Entry.NO_POSITION;
+    @Nullable Ticket ticket;
 
     Submission(ClientSession session, long callId, Principal bank, Request request) {
       super(request);
       this.session = session;
       this.callId = callId;
       this.bank = bank;
+    }
+
+    @Override
+    public void onAdmitted() {
+      Request admitted = request;
+      ordering.request(
+          estimateBytes(admitted),
+          (target, reply) -> target.submitRequest(admitted, reply),
+          this::onResult);
+    }
+
+    @Override
+    public void onRefused(Failure failure) {
+      fail(this, failure);
     }
 
     void onResult(ApiToOrdering.SubmissionResult result) {
@@ -111,6 +129,7 @@ public final class Submissions {
 
   private final ExecutedState state;
   private final StagePort<ApiToOrdering> ordering;
+  private final AdmissionGate gate;
   private final CheckpointCertifier certifier;
   private final Scheduler scheduler;
   private final LatencyHistogram commitLatency = new LatencyHistogram();
@@ -122,10 +141,12 @@ public final class Submissions {
   public Submissions(
       ExecutedState state,
       StagePort<ApiToOrdering> ordering,
+      AdmissionGate gate,
       CheckpointCertifier certifier,
       Environment environment) {
     this.state = state;
     this.ordering = ordering;
+    this.gate = gate;
     this.certifier = certifier;
     this.scheduler = environment.scheduler();
     this.waits = new TransferKeyTable<>(environment.random().nextLong());
@@ -148,7 +169,7 @@ public final class Submissions {
     if (refusal != null) {
       throw new CallException(refusal);
     }
-
+    gate.checkShare(session, request, frame.getSubmit().getAcceptsShare());
     if (waits.getRowCount() + request.getTransferCount() > MAX_WAITING_TRANSFER_COUNT
         || waitingBytes + estimateBytes(request) > MAX_WAITING_BYTES) {
       throw new CallException(
@@ -182,11 +203,7 @@ public final class Submissions {
       return false;
     }
     certifier.expectDemand();
-    Request request = submission.request;
-    ordering.request(
-        estimateBytes(request),
-        (target, reply) -> target.submitRequest(request, reply),
-        submission::onResult);
+    submission.ticket = gate.offer(submission.request, submission);
     return true;
   }
 
@@ -292,7 +309,7 @@ public final class Submissions {
         slot = waits.findSlot(key)) {
       Submission submission = waits.getList(slot);
       waits.removeSlot(slot);
-      onWaitRemoved(submission);
+      onWaitRemoved(submission, /* isRecorded= */ true);
       if (submission.getRowCount() == 0) {
         commitLatency.addDuration(scheduler.getMonotonicNanos() - submission.arrivalNanos);
       }
@@ -305,17 +322,20 @@ public final class Submissions {
   private boolean removeWait(TransferKey key, Submission submission) {
     boolean found = waits.removeKey(submission, key);
     if (found) {
-      onWaitRemoved(submission);
+      onWaitRemoved(submission, /* isRecorded= */ false);
     }
     return found;
   }
 
-  private void onWaitRemoved(Submission submission) {
+  private void onWaitRemoved(Submission submission, boolean isRecorded) {
     if (submission.getRowCount() == 0) {
       // The whole request stays in memory until its last transfer is answered.
       submission.bank.removeWaitingTransfers(submission.request.getTransferCount());
       waitingBytes -= estimateBytes(submission.request);
       openSubmissions.remove(submission);
+      if (submission.ticket != null) {
+        gate.closeTicket(submission.ticket, isRecorded);
+      }
     }
   }
 

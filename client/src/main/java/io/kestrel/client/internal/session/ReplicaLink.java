@@ -16,6 +16,7 @@ import io.kestrel.protocol.api.Hello;
 import io.kestrel.protocol.api.ProvenEntries;
 import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.api.ServerFrame;
+import io.kestrel.protocol.api.Share;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -103,6 +104,7 @@ public final class ReplicaLink implements FrameListener {
   private @Nullable ReplicaState mostAdvancedState;
 
   private @Nullable Failure lastDisconnect;
+  private Share share = Share.getDefaultInstance();
   private long stateArrivalNanos;
   private int silentTickCount;
   private int excessTickCount;
@@ -198,6 +200,15 @@ public final class ReplicaLink implements FrameListener {
   /** Returns whether the replica has just pushed entries of any feed. */
   public boolean isPushingFeeds() {
     return feedSilentTickCount < UNRESPONSIVE_TICK_COUNT;
+  }
+
+  /** Returns what the replica allows each bank of this connection to submit to it. */
+  public Share getShare() {
+    return share;
+  }
+
+  public boolean hasShare() {
+    return share.getLimitCase() != Share.LimitCase.LIMIT_NOT_SET;
   }
 
   public boolean isPenalized() {
@@ -395,6 +406,7 @@ public final class ReplicaLink implements FrameListener {
   private void handlePush(ServerFrame frame) {
     switch (frame.getBodyCase()) {
       case STATE -> acceptState(frame.getState());
+      case SHARE -> share = frame.getShare();
       case RECEIPTS -> dispatchEntries(frame.getReceipts());
       case FEED -> {
         feedSilentTickCount = 0;
@@ -524,6 +536,7 @@ public final class ReplicaLink implements FrameListener {
     stream = null;
     authenticator = null;
     state = null;
+    share = Share.getDefaultInstance();
     excessTickCount = 0;
     lastDisconnect = failure;
     silentTickCount = 0;

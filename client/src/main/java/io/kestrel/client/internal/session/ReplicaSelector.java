@@ -1,5 +1,6 @@
 package io.kestrel.client.internal.session;
 
+import io.kestrel.protocol.api.Share;
 import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -90,6 +91,29 @@ public final class ReplicaSelector {
   /** Returns how long to wait for a receipt before the request also goes to another voter. */
   public long getFailoverNanos() {
     return Math.max(MIN_FAILOVER_NANOS + 2 * extraDelayNanos, 2 * referenceLatencyNanos);
+  }
+
+  /** Returns whether a correct voter has announced a share. */
+  public boolean isOverloaded() {
+    int count = 0;
+    for (ReplicaLink link : links) {
+      count += link.hasShare() ? 1 : 0;
+    }
+    return count > faultTolerance;
+  }
+
+  /** Returns the (f + 1)-th lowest credit, which is at least that of some correct voter. */
+  public double computeCreditBound() {
+    return !isOverloaded()
+        ? Double.POSITIVE_INFINITY
+        : links.stream()
+            .map(ReplicaLink::getShare)
+            .filter(Share::hasCredit)
+            .mapToDouble(share -> Integer.toUnsignedLong(share.getCredit()))
+            .sorted()
+            .skip(faultTolerance)
+            .findFirst()
+            .orElse(Double.POSITIVE_INFINITY);
   }
 
   /** Returns the voter for the given attempt of a write, or null if none accepts writes. */

@@ -7,6 +7,7 @@ import io.kestrel.client.internal.session.ClusterSession;
 import io.kestrel.client.internal.session.FailoverCall;
 import io.kestrel.client.internal.session.Failures;
 import io.kestrel.client.internal.session.Principal;
+import io.kestrel.client.internal.session.ReplicaLink;
 import io.kestrel.client.internal.session.Router;
 import io.kestrel.protocol.api.Acknowledgement;
 import io.kestrel.protocol.api.Authenticate;
@@ -15,8 +16,8 @@ import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.runtime.Scheduler;
+import io.kestrel.protocol.transfer.RequestCost;
 import io.kestrel.protocol.transfer.RequestHeader;
-import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,13 +40,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BankQueue {
   /** Longer than a change of leader or coordinator, so that only lasting overload is refused. */
-  private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(4);
+  private static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
 
   /** Under lasting overload a longer queue saves no more transfers, and delays the recovery. */
-  private static final long MAX_OVERLOAD_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_OVERLOAD_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  /** The voters' admission queues keep the cluster busy, so this one need only span a few cuts. */
-  private static final long MAX_EXCESS_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  /** An overload has ended once the bank has not waited for its share for this long. */
+  private static final long OVERLOAD_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The rejections that a later entry can end. */
   private static final Set<ErrorCode> REVERSIBLE_CODES =
@@ -57,8 +58,8 @@ public final class BankQueue {
 
   private final int bankId;
   private final Deque<Submission> submissions = new ArrayDeque<>();
-  private final BankWindow window = new BankWindow();
-  private final OverloadWindow overloadWindow = new OverloadWindow();
+  private final BankAllowance allowance = new BankAllowance(1);
+  private final BankAllowance answerAllowance = new BankAllowance(RequestCost.ANSWER_SHARE_COUNT);
 
   /** Replaced by a key rotation, on any thread. */
   private volatile Principal principal;
@@ -77,14 +78,13 @@ public final class BankQueue {
   /** How many of the newest submissions {@link #listAddedSubmissions} has not returned, at most. */
   private int addedCount;
 
-  /** Whether a transfer has waited too long since the queue was last empty. */
+  /** Whether a transfer has waited too long since the bank was last within its share. */
   private boolean isOverloaded;
 
-  private long exemptionStartNanos = Long.MIN_VALUE;
+  /** Whether an answer to a reservation may be queued behind another kind. */
+  private boolean hasDelayedAnswers;
 
-  /** When the newest request that has the receipt of a new entry was signed. */
-  private long newestOrderedNanos = Long.MIN_VALUE;
-
+  private long lastBacklogNanos;
   private boolean isSuspended;
   private long suspensionNanos;
   private boolean isLingering;
@@ -104,17 +104,13 @@ public final class BankQueue {
     return bankId;
   }
 
-  BankWindow getWindow() {
-    return window;
-  }
-
-  OverloadWindow getOverloadWindow() {
-    return overloadWindow;
+  BankAllowance getAllowance(boolean isForAnswers) {
+    return isForAnswers ? answerAllowance : allowance;
   }
 
   /** Returns the index, in the order of preference, of the voter that gets the bank's requests. */
   int getSpreadIndex() {
-    return principal.getSpreadIndex() + overloadWindow.getVoterOffset();
+    return principal.getSpreadIndex();
   }
 
   public Principal getPrincipal() {
@@ -165,7 +161,7 @@ public final class BankQueue {
   }
 
   void addSubmission(Submission submission) {
-    isOverloaded &= !submissions.isEmpty();
+    hasDelayedAnswers |= isAnswer(submission) && !submissions.isEmpty();
     submissions.add(submission);
     addedCount = Math.min(addedCount + 1, submissions.size());
     minTimeoutNanos = Math.min(minTimeoutNanos, submission.getTimeoutNanos());
@@ -185,6 +181,39 @@ public final class BankQueue {
     }
     added.removeIf(submission -> !submission.getWaitCounters().isEmpty());
     return added;
+  }
+
+  /** Returns what {@link #takeRequest} may take now, or null. In an overload, answers go first. */
+  BankAllowance.@Nullable Grant findGrant(
+      ClusterSession session, ReplicaLink usualLink, int maxCount, long nowNanos) {
+    int answerCount = usualLink.hasShare() ? prioritizeAnswers(maxCount) : 0;
+    return getAllowance(answerCount > 0)
+        .findGrant(
+            session,
+            usualLink,
+            getSpreadIndex(),
+            answerCount > 0 ? answerCount : maxCount,
+            nowNanos);
+  }
+
+  /**
+   * Moves the answers to reservations ahead of the other submissions, and returns their number, up
+   * to {@code maxCount}.
+   */
+  private int prioritizeAnswers(int maxCount) {
+    if (hasDelayedAnswers) {
+      hasDelayedAnswers = false;
+      List<Submission> answers = takeSubmissionsIf(BankQueue::isAnswer);
+      for (int index = answers.size() - 1; index >= 0; index--) {
+        submissions.addFirst(answers.get(index));
+      }
+      addedCount = submissions.size();
+    }
+    return (int) submissions.stream().limit(maxCount).takeWhile(BankQueue::isAnswer).count();
+  }
+
+  private static boolean isAnswer(Submission submission) {
+    return submission.getTransfer().getKind().isSubmittedByPayee();
   }
 
   int getSize() {
@@ -239,28 +268,8 @@ public final class BankQueue {
     return suspensionNanos;
   }
 
-  void recordRequest(List<Transfer> transfers, long nowNanos) {
+  void recordRequest() {
     isSuspended = false;
-    if (sharesRequest(transfers.get(0).getKind())) {
-      exemptionStartNanos = nowNanos + RequestWindow.computeExemptionDelayNanos(transfers.size());
-    }
-  }
-
-  void recordOrderedRequest(long signedNanos) {
-    newestOrderedNanos = Math.max(newestOrderedNanos, signedNanos);
-  }
-
-  boolean hasOrderedRequestSince(long signedNanos) {
-    return newestOrderedNanos >= signedNanos;
-  }
-
-  /** A wait would not make the request of a group or a return larger, so it saves no signature. */
-  boolean isExemptFromWindow(long nowNanos) {
-    return nowNanos >= exemptionStartNanos || isNextRequestUnshared();
-  }
-
-  boolean isNextRequestUnshared() {
-    return !submissions.isEmpty() && !sharesRequest(submissions.element().getTransfer().getKind());
   }
 
   /** Starts the linger time, and returns true, unless it is running. */
@@ -291,17 +300,16 @@ public final class BankQueue {
     return taken;
   }
 
-  /** Refuses the transfers that have waited too long for a window. */
-  void shedBacklog(long nowNanos, int maxRequestSize, Consumer<Submission> refuse) {
+  /** Refuses the transfers that have waited too long for the bank's share. */
+  void shedBacklog(long nowNanos, Consumer<Submission> refuse) {
+    isOverloaded &= nowNanos - lastBacklogNanos < OVERLOAD_MEMORY_NANOS;
+    lastBacklogNanos = nowNanos;
     while (!submissions.isEmpty()
         && submissions.element().getAgeNanos(nowNanos)
-            > (isOverloaded ? MAX_OVERLOAD_WAIT_NANOS : MAX_WAIT_NANOS)) {
+            > (isOverloaded && !isAnswer(submissions.element())
+                ? MAX_OVERLOAD_WAIT_NANOS
+                : MAX_WAIT_NANOS)) {
       isOverloaded = true;
-      refuse.accept(submissions.remove());
-    }
-    long maxSize = overloadWindow.computeMaxQueuedCount(maxRequestSize);
-    while (submissions.size() > maxSize
-        && submissions.element().getAgeNanos(nowNanos) > MAX_EXCESS_WAIT_NANOS) {
       refuse.accept(submissions.remove());
     }
   }

@@ -20,7 +20,6 @@ import io.kestrel.protocol.transfer.Transfer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,17 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Signs and sends requests, and follows each one until all its transfers have an outcome. */
 public final class RequestTracker {
-  // A backlog is this many requests with a median age above that of any healthy network.
-  private static final int MIN_BACKLOG_REQUEST_COUNT = 512;
-  private static final long MIN_BACKLOG_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-
-  private static final long MAX_BACKLOG_LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
   /** Correct voters execute a cut within this time of each other. */
   private static final long OVERTAKING_MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
-
-  /** A quarter of the receipts that a voter queues for one session. */
-  private static final int MAX_PROVING_TRANSFER_COUNT = 32_768;
 
   private final Scheduler scheduler;
   private final SigningContext signing;
@@ -55,22 +45,8 @@ public final class RequestTracker {
   /** Oldest first; bounded by the limit on outstanding transfers. */
   private final Set<SentRequest> requests = new LinkedHashSet<>();
 
-  /** They load no queue of the cluster, and their outcomes may wait for a backfill. */
-  private final Set<SentRequest> expiredRequests = new HashSet<>();
-
-  /** They have left the window before their expiry, and wait for the proofs of old entries. */
-  private final Set<SentRequest> provingRequests = new HashSet<>();
-
-  private int provingTransferCount;
-
   private final Consumer<SentRequest> finishListener = this::onRequestFinished;
-  private final RequestWindow window;
-  private Runnable capacityListener = () -> {};
-
-  /** The weight of the requests that neither have expired nor wait only for proofs. */
-  private int sendableWeight;
-
-  private long backlogLingerNanos;
+  private Consumer<BankQueue> capacityListener = bank -> {};
   private long advisedLingerNanos;
 
   /** When the newest request that has an outcome was signed. */
@@ -93,39 +69,11 @@ public final class RequestTracker {
     this.resolver = resolver;
     this.follower = follower;
     this.lifetimeMillis = requestLifetime.toMillis();
-    this.window = new RequestWindow(scheduler.getMonotonicNanos());
   }
 
-  /** Sets the task that runs whenever a request has left the window. */
-  void setCapacityListener(Runnable listener) {
+  /** Sets the task that runs whenever a request has stopped using its bank's share. */
+  void setCapacityListener(Consumer<BankQueue> listener) {
     capacityListener = listener;
-  }
-
-  /**
-   * Returns whether {@code bank} may send out of turn. The size of other banks' requests does not
-   * delay a bank with few transfers, and their number does not delay one that has sent none lately.
-   */
-  boolean hasCapacityFor(BankQueue bank) {
-    return (RequestWindow.computeWeight(bank.getSize()) == 1
-            && window.hasCapacity(countSendableRequests()))
-        || (bank.isExemptFromWindow(scheduler.getMonotonicNanos())
-            && RequestWindow.hasExemptCapacity(sendableWeight));
-  }
-
-  boolean hasCapacity() {
-    return window.hasCapacity(countSendableRequests(), sendableWeight);
-  }
-
-  private int countSendableRequests() {
-    return requests.size() - expiredRequests.size() - provingRequests.size();
-  }
-
-  /**
-   * Returns how long banks should linger because the cluster is behind, or 0. Its cost is mostly
-   * one signature check per request, so larger requests let it catch up.
-   */
-  long getBacklogLingerNanos() {
-    return backlogLingerNanos;
   }
 
   /** Returns a linger that a correct voter of the home cluster has at least advertised. */
@@ -182,12 +130,11 @@ public final class RequestTracker {
         Request.create(
             header, transfers, message -> principal.sign(signing, Domain.REQUEST, message));
     statistics.countRequest(transfers.size());
-    bank.recordRequest(transfers, scheduler.getMonotonicNanos());
+    bank.recordRequest();
     SentRequest pending =
         new SentRequest(
-            scheduler, statistics, follower, finishListener, session, request, submissions);
+            scheduler, statistics, follower, finishListener, session, link, request, submissions);
     requests.add(pending);
-    sendableWeight += pending.getWeight();
     sentIds
         .recordSending(submissions, header)
         .whenComplete(
@@ -235,9 +182,7 @@ public final class RequestTracker {
 
   /** One scan per tick replaces two timers per request. */
   void onTick() {
-    window.resizeIfDue(scheduler.getMonotonicNanos(), countSendableRequests(), sendableWeight);
     ClusterSession home = router.findHomeSession();
-    backlogLingerNanos = 0;
     advisedLingerNanos =
         home == null
             ? 0
@@ -269,33 +214,19 @@ public final class RequestTracker {
         replaceRequest(request, session);
       } else if (isExpired) {
         expired.add(request);
-        boolean wasProving = removeProving(request);
-        sendableWeight -= expiredRequests.add(request) && !wasProving ? request.getWeight() : 0;
-        request.releaseBankWindow();
+        if (request.releaseShare()) {
+          capacityListener.accept(request.getBank());
+        }
       } else {
         unexpired.add(request);
-        releaseIfProving(request);
         if (request.getSignedNanos() + OVERTAKING_MARGIN_NANOS < newestFinishedNanos) {
           request.onOvertaken();
         }
       }
     }
-    // Rejected requests go oldest first, so that none waits until its expiry.
-    for (SentRequest request : unexpired) {
-      if (request.isRejected()) {
-        request.resendIfDue(nowNanos);
-      }
-    }
     // Newest first, so that a voter cannot tell which of its overdue requests the budget covers.
     for (int index = unexpired.size() - 1; index >= 0; index--) {
       unexpired.get(index).resendIfDue(nowNanos);
-    }
-    List<SentRequest> queued =
-        unexpired.stream().filter(request -> !provingRequests.contains(request)).toList();
-    if (queued.size() >= MIN_BACKLOG_REQUEST_COUNT) {
-      long medianAgeNanos = nowNanos - queued.get(queued.size() / 2).getSignedNanos();
-      long excessNanos = Math.max(0, medianAgeNanos - MIN_BACKLOG_AGE_NANOS);
-      backlogLingerNanos = Math.min(excessNanos / 2, MAX_BACKLOG_LINGER_NANOS);
     }
     resolver.resolveRequests(expired);
     // They may have been recorded, with the receipt lost, before the outage began.
@@ -303,24 +234,6 @@ public final class RequestTracker {
     unexpired.removeIf(
         request -> !outages.computeIfAbsent(request.getSession(), ClusterSession::isUnavailable));
     resolver.resolveRequests(unexpired);
-  }
-
-  /** The proofs of old entries load no queue that new transfers need. */
-  private void releaseIfProving(SentRequest request) {
-    if (request.awaitsOnlyProofs()
-        && provingTransferCount + request.getTransferCount() <= MAX_PROVING_TRANSFER_COUNT
-        && !expiredRequests.contains(request)
-        && provingRequests.add(request)) {
-      provingTransferCount += request.getTransferCount();
-      sendableWeight -= request.getWeight();
-      recordLatency(request);
-    }
-  }
-
-  private boolean removeProving(SentRequest request) {
-    boolean wasProving = provingRequests.remove(request);
-    provingTransferCount -= wasProving ? request.getTransferCount() : 0;
-    return wasProving;
   }
 
   /** Only a step of chain time expires such a request, which is no reason to refuse it. */
@@ -356,19 +269,7 @@ public final class RequestTracker {
   private void onRequestFinished(SentRequest request) {
     requests.remove(request);
     newestFinishedNanos = Math.max(newestFinishedNanos, request.getSignedNanos());
-    if (!removeProving(request)) {
-      sendableWeight -= expiredRequests.remove(request) ? 0 : request.getWeight();
-      recordLatency(request);
-    }
-    capacityListener.run();
-  }
-
-  private void recordLatency(SentRequest request) {
-    long latencyNanos = scheduler.getMonotonicNanos() - request.getSignedNanos();
-    // A longer time is that of an outage, and not of a queue.
-    if (latencyNanos < TimeUnit.MILLISECONDS.toNanos(lifetimeMillis)) {
-      window.recordOutcome(latencyNanos, request.getWeight());
-    }
+    capacityListener.accept(request.getBank());
   }
 
   void close() {

@@ -16,7 +16,6 @@ import io.kestrel.client.internal.session.Router;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
-import io.kestrel.protocol.api.ReplicaState;
 import io.kestrel.protocol.api.Submit;
 import io.kestrel.protocol.entry.EntryKeys;
 import io.kestrel.protocol.entry.EntryKind;
@@ -25,6 +24,7 @@ import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.Receipt;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.Request;
+import io.kestrel.protocol.transfer.RequestCost;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferLayout;
 import java.util.ArrayList;
@@ -49,6 +49,9 @@ final class SentRequest {
   /** A replica's pool drops a request after this time without an answer, as in an outage. */
   private static final long POOL_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** An overloaded voter admits a request within 2 s, or fails it. A resend would only wait too. */
+  private static final long MAX_ADMISSION_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
+
   private final Scheduler scheduler;
   private final StatisticsCollector statistics;
   private final PaymentFollower follower;
@@ -59,10 +62,9 @@ final class SentRequest {
   private List<Submission> submissions;
   private final List<SubmitAttempt> attempts = new ArrayList<>(1);
 
+  private final BankAllowance allowance;
+  private final int cost;
   private final long signedNanos;
-
-  /** Entries below this position were recorded before the request was signed. */
-  private final long signedLedgerSize;
 
   private int sendCount;
   private int failureCount;
@@ -74,10 +76,9 @@ final class SentRequest {
   private int firstOpenIndex;
 
   private boolean isFinished;
-  private boolean isInBankWindow = true;
 
-  /** Whether the latest attempt has failed with {@code OVERLOADED}. */
-  private boolean isRejected;
+  /** The voter whose share the request uses; null after its expiry or its end. */
+  private @Nullable ReplicaLink chargedLink;
 
   private @Nullable SubmissionIndex index;
   private @Nullable FailureTally failures;
@@ -92,6 +93,7 @@ final class SentRequest {
       PaymentFollower follower,
       Consumer<SentRequest> finishListener,
       ClusterSession session,
+      ReplicaLink link,
       Request request,
       List<Submission> submissions) {
     this.scheduler = scheduler;
@@ -103,10 +105,10 @@ final class SentRequest {
     this.request = request;
     this.submissions = submissions;
     this.signedNanos = scheduler.getMonotonicNanos();
-    this.signedLedgerSize = session.computeLowerBound(ReplicaState::getLedgerSize);
     this.nextDeadlineNanos = signedNanos;
-    bank.getWindow().recordSent(request.getTransferCount());
-    bank.getOverloadWindow().recordSent();
+    this.allowance = bank.getAllowance(RequestCost.answersReservations(request));
+    this.cost = RequestCost.computeCost(request);
+    chargeShare(link);
   }
 
   BankQueue getBank() {
@@ -115,22 +117,6 @@ final class SentRequest {
 
   ClusterSession getSession() {
     return session;
-  }
-
-  int getWeight() {
-    return RequestWindow.computeWeight(request.getTransferCount());
-  }
-
-  int getTransferCount() {
-    return request.getTransferCount();
-  }
-
-  /**
-   * Returns whether the request has passed the cluster's queues, since it or a later one of its
-   * bank has been ordered. It then waits for the proofs of old entries.
-   */
-  boolean awaitsOnlyProofs() {
-    return sendCount > 0 && failureCount == 0 && bank.hasOrderedRequestSince(signedNanos);
   }
 
   long getSignedNanos() {
@@ -147,10 +133,6 @@ final class SentRequest {
 
   boolean isFinished() {
     return isFinished;
-  }
-
-  boolean isRejected() {
-    return isRejected;
   }
 
   List<Submission> listOpenSubmissions() {
@@ -180,7 +162,9 @@ final class SentRequest {
     } else {
       session.getRetryBudget().recordFirstAttempt(CallKind.REQUEST);
     }
-    clearRejection();
+    if (chargedLink != null && !chargedLink.equals(link)) {
+      chargeShare(link);
+    }
     if (attempts.size() == MAX_ATTEMPT_COUNT) {
       attempts.remove(0).close();
     }
@@ -192,7 +176,8 @@ final class SentRequest {
     sendCount++;
     SubmitAttempt attempt = new SubmitAttempt(link, /* isFirst= */ sendCount == 1);
     attempts.add(attempt);
-    Submit.Builder submit = Submit.newBuilder().setRequest(FrameBytes.encode(request));
+    Submit.Builder submit =
+        Submit.newBuilder().setRequest(FrameBytes.encode(request)).setAcceptsShare(true);
     attempt.start(bank.getPrincipal(), ClientFrame.newBuilder().setSubmit(submit));
   }
 
@@ -209,18 +194,20 @@ final class SentRequest {
     if (sendCount == 1 && lastAttempt.isOpen()) {
       lastLink.onRequestOpen();
     }
-    boolean isDue = nowNanos - nextSendNanos >= 0 || !lastLink.isResponsive();
-    if (rejection != null
-        || !isDue
-        || (isRejected && !bank.getOverloadWindow().allowsResend())
-        || !session.isWritable()) {
+    ReplicaSelector selector = session.getSelector();
+    boolean isQueued =
+        lastAttempt.isOpen()
+            && nowNanos - lastSendNanos < MAX_ADMISSION_WAIT_NANOS
+            && lastLink.hasShare()
+            && selector.isOverloaded();
+    boolean isDue = (nowNanos - nextSendNanos >= 0 && !isQueued) || !lastLink.isResponsive();
+    if (rejection != null || !isDue || !session.isWritable()) {
       return;
     }
-    ReplicaSelector selector = session.getSelector();
     int spreadIndex = bank.getSpreadIndex();
-    ReplicaLink link = selector.selectForWrite(spreadIndex, isRejected ? 0 : sendCount);
+    ReplicaLink link = selector.selectForWrite(spreadIndex, sendCount);
     if (link != null && link.equals(lastLink)) {
-      link = selector.selectForWrite(spreadIndex, isRejected ? 1 : sendCount + 1);
+      link = selector.selectForWrite(spreadIndex, sendCount + 1);
     }
     if (link != null
         && (isLeavingFailedVoter(lastAttempt)
@@ -241,11 +228,10 @@ final class SentRequest {
                 < session.getConfiguration().getWeakQuorumSize());
   }
 
-  private void clearRejection() {
-    if (isRejected) {
-      isRejected = false;
-      bank.getOverloadWindow().clearRejection();
-    }
+  private void chargeShare(ReplicaLink link) {
+    releaseShare();
+    chargedLink = link;
+    allowance.addRequest(link, cost, request.getTransferCount());
   }
 
   /** Reports that a request which was signed clearly later has its outcome. */
@@ -300,20 +286,20 @@ final class SentRequest {
     markFinished();
   }
 
-  /** Subtracts this expired or finished request from its bank's windows. Idempotent. */
-  void releaseBankWindow() {
-    if (isInBankWindow) {
-      isInBankWindow = false;
-      bank.getWindow().recordFinished(request.getTransferCount());
-      clearRejection();
-      bank.getOverloadWindow().recordFinished();
+  /** Stops using the bank's share, and returns whether the request has used it until now. */
+  boolean releaseShare() {
+    if (chargedLink == null) {
+      return false;
     }
+    allowance.removeRequest(chargedLink, cost, request.getTransferCount());
+    chargedLink = null;
+    return true;
   }
 
   private void markFinished() {
     if (!isFinished) {
       isFinished = true;
-      releaseBankWindow();
+      releaseShare();
       finishListener.accept(this);
     }
   }
@@ -330,9 +316,6 @@ final class SentRequest {
   }
 
   private void acceptReceipt(Receipt receipt) {
-    if (receipt.range().firstPosition() >= signedLedgerSize) {
-      bank.recordOrderedRequest(signedNanos);
-    }
     finishExactMatches(receipt);
     if (isComplete()) {
       return;
@@ -398,25 +381,11 @@ final class SentRequest {
         bank.resetAdmission();
       }
     }
-    if (failure.getCode() == ErrorCode.QUOTA_EXCEEDED
-        && failures.countFailure(session, attempt.getLink(), failure)) {
-      bank.getWindow().onQuotaExceeded();
-    }
     if (!attempt.equals(attempts.get(attempts.size() - 1))) {
       return;
     }
     // The first retry is immediate, unless it would add to an overload.
     long nowNanos = scheduler.getMonotonicNanos();
-    if (failure.getCode() == ErrorCode.OVERLOADED && isInBankWindow) {
-      isRejected = true;
-      bank.getOverloadWindow()
-          .recordRejection(
-              attempt.getLink(),
-              session.getConfiguration().getWeakQuorumSize(),
-              signedNanos,
-              request.getTransferCount(),
-              nowNanos);
-    }
     long backoffNanos = (Router.TICK_NANOS / 2) << Math.min(failureCount, MAX_BACKOFF_DOUBLINGS);
     nextSendNanos =
         nowNanos + (failureCount == 0 && !Failures.isOverload(failure) ? 0 : backoffNanos);
@@ -442,9 +411,6 @@ final class SentRequest {
       if (isComplete()) {
         closeAnswered();
         closeOthers(attempts);
-        long nowNanos = scheduler.getMonotonicNanos();
-        bank.getWindow().recordReceipt(request.getTransferCount(), nowNanos);
-        bank.getOverloadWindow().recordReceipt(nowNanos);
         markFinished();
       }
     }

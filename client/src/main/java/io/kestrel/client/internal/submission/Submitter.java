@@ -49,8 +49,7 @@ public final class Submitter {
   /** Keeps a fast producer from starving the sockets. */
   private static final int MAX_TRANSFERS_PER_POLL = 4096;
 
-  private static final String OVERLOAD_CAUSE =
-      "the cluster records fewer requests than this connection submits";
+  private static final String OVERLOAD_CAUSE = "the bank exceeds its share of an overloaded region";
   private static final Failure OVERLOAD =
       Failures.create(
           ErrorCode.OVERLOADED, "not sent: %s; submit again later".formatted(OVERLOAD_CAUSE));
@@ -82,10 +81,10 @@ public final class Submitter {
   /** Banks with transfers that can be neither sent nor refused yet. */
   private final Set<BankQueue> blockedBanks = new LinkedHashSet<>();
 
-  /** Banks that wait for the {@link RequestWindow}. They send one request each, round-robin. */
+  /** Banks with transfers to send. They send one request each, round-robin. */
   private final Set<BankQueue> readyBanks = new LinkedHashSet<>();
 
-  /** Banks that wait for their own {@link OverloadWindow} or {@link BankWindow}. */
+  /** Banks that wait for their {@link BankAllowance}. */
   private final Set<BankQueue> limitedBanks = new LinkedHashSet<>();
 
   /** Banks whose admission is checked a second time, and whether a current head preceded that. */
@@ -259,15 +258,14 @@ public final class Submitter {
 
   private void pollInbox(boolean isFirstPoll) {
     long nowNanos = scheduler.getMonotonicNanos();
-    long backlogLingerNanos = tracker.getBacklogLingerNanos();
     long minLingerNanos = settings.linger().toNanos();
     long pacedLingerNanos =
         Math.min(tracker.getAdvisedLingerNanos(), MAX_LINGER_FACTOR * minLingerNanos);
-    long lingerNanos = Math.max(Math.max(minLingerNanos, pacedLingerNanos), backlogLingerNanos);
+    long lingerNanos = Math.max(minLingerNanos, pacedLingerNanos);
     long intervalNanos = Math.min(lingerNanos / 2, MAX_POLL_INTERVAL_NANOS);
     int takenCount = drainInbox(nowNanos);
     // A transfer has spent up to one interval in the inbox.
-    long maxAgeNanos = isFirstPoll && backlogLingerNanos == 0 ? 0 : lingerNanos - intervalNanos;
+    long maxAgeNanos = isFirstPoll ? 0 : lingerNanos - intervalNanos;
     while (!lingeringBanks.isEmpty()
         && nowNanos - lingeringBanks.element().getLingerStartNanos() >= maxAgeNanos) {
       BankQueue bank = lingeringBanks.remove();
@@ -313,18 +311,8 @@ public final class Submitter {
   private void flushBank(BankQueue bank) {
     readyBanks.add(bank);
     sendReadyBanks();
-    sendOutOfTurn(bank);
     if (bank.getSize() > 0) {
       sentIds.recordWaiting(bank.listAddedSubmissions());
-    }
-  }
-
-  private void sendOutOfTurn(BankQueue bank) {
-    while (tracker.hasCapacityFor(bank) && readyBanks.remove(bank)) {
-      sendNextRequest(bank);
-      if (!bank.isNextRequestUnshared()) {
-        return;
-      }
     }
   }
 
@@ -335,9 +323,8 @@ public final class Submitter {
     }
   }
 
-  private void scheduleSend() {
-    requeueLimitedBanks();
-    if (!readyBanks.isEmpty() && !isSendScheduled) {
+  private void scheduleSend(BankQueue bank) {
+    if (limitedBanks.remove(bank) && readyBanks.add(bank) && !isSendScheduled) {
       isSendScheduled = true;
       scheduler.schedule(
           0,
@@ -349,7 +336,7 @@ public final class Submitter {
   }
 
   private void sendReadyBanks() {
-    while (!readyBanks.isEmpty() && (tracker.hasCapacity() || router.findWriteRefusal() != null)) {
+    while (!readyBanks.isEmpty()) {
       BankQueue bank = readyBanks.iterator().next();
       readyBanks.remove(bank);
       sendNextRequest(bank);
@@ -380,34 +367,32 @@ public final class Submitter {
                     failure -> handleRejection(bank, failure))
             ? RequestTracker.selectLink(session, bank)
             : null;
-    if (session == null
-        || link == null
-        || !historyCheck.checkQueue(session, bank, () -> flushBank(bank))) {
+    if (session == null || link == null) {
       blockedBanks.add(bank);
       return;
     }
     // Otherwise the next retry of the blocked banks would end its linger early.
     blockedBanks.remove(bank);
-    long nowNanos = scheduler.getMonotonicNanos();
-    int allowedCount =
-        Math.min(
-            bank.getOverloadWindow().computeAllowedCount(nowNanos),
-            bank.getWindow()
-                .computeAllowedCount(bank.getSize(), link.getExtraDelayNanos(), nowNanos));
-    if (allowedCount == 0) {
+    BankAllowance.Grant grant =
+        bank.findGrant(
+            session, link, settings.maxTransfersPerRequest(), scheduler.getMonotonicNanos());
+    if (grant == null) {
       limitedBanks.add(bank);
       return;
     }
+    if (!historyCheck.checkQueue(session, bank, () -> flushBank(bank))) {
+      blockedBanks.add(bank);
+      return;
+    }
     List<Submission> sendable = new ArrayList<>();
-    for (Submission submission :
-        bank.takeRequest(Math.min(allowedCount, settings.maxTransfersPerRequest()))) {
+    for (Submission submission : bank.takeRequest(grant.transferCount())) {
       if (submission.meetsSendCondition()) {
         sendable.add(submission);
       } else {
         scheduleRefusal(submission, CONDITION_FAILED);
       }
     }
-    tracker.sendOrRefuse(session, link, sendable);
+    tracker.sendOrRefuse(session, grant.link(), sendable);
     if (bank.getSize() > 0
         && !bank.canLingerBeforeHistoryCheck(settings.maxTransfersPerRequest())) {
       readyBanks.add(bank);
@@ -493,10 +478,7 @@ public final class Submitter {
     blockedBanks.forEach(bank -> bank.refuseOverdue(nowNanos, router::describeProblem));
     requeueLimitedBanks();
     for (BankQueue bank : readyBanks) {
-      bank.shedBacklog(
-          nowNanos,
-          settings.maxTransfersPerRequest(),
-          submission -> scheduleRefusal(submission, OVERLOAD));
+      bank.shedBacklog(nowNanos, submission -> scheduleRefusal(submission, OVERLOAD));
       bank.refuseOverdue(nowNanos, () -> OVERLOAD_CAUSE);
     }
   }
@@ -515,7 +497,6 @@ public final class Submitter {
     follower.expireDeadlines(nowNanos);
     reporter.expireDeadlines(nowNanos);
     sendReadyBanks();
-    List.copyOf(readyBanks).forEach(this::sendOutOfTurn);
   }
 
   /** Refuses new transfers from now on. Runs on any thread. */
