@@ -1,12 +1,8 @@
 package io.kestrel.core.pool;
 
 import io.kestrel.core.admission.BankThrottle;
-import io.kestrel.core.admission.FairQuota;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
@@ -23,7 +19,6 @@ final class OverdueRequests {
   private final RequestRouter router;
   private final BankThrottle throttle;
   private final Predicate<PendingRequest> isAwaitingBatch;
-  private final Map<FairQuota.Owner, Long> overdueNanosByOwner = new HashMap<>();
 
   OverdueRequests(
       PendingRequestTable table,
@@ -36,17 +31,8 @@ final class OverdueRequests {
     this.isAwaitingBatch = isAwaitingBatch;
   }
 
-  /**
-   * Returns the age of the owner's oldest overdue request at the last {@link #resendRequests}, or
-   * 0.
-   */
-  long getOverdueNanos(FairQuota.Owner owner) {
-    return overdueNanosByOwner.getOrDefault(owner, 0L);
-  }
-
   void resendRequests(long nowNanos, long toleranceNanos) {
     List<PendingRequest> overdue = new ArrayList<>();
-    overdueNanosByOwner.clear();
     long overdueAgeNanos = OVERDUE_AGE_NANOS + toleranceNanos;
     for (PendingRequest pending : table.getAll()) {
       if (nowNanos - pending.arrivalNanos < overdueAgeNanos) {
@@ -55,8 +41,6 @@ final class OverdueRequests {
       if (pending.isPrefetched() || pending.isDeferredForDeadline()) {
         continue;
       }
-      overdueNanosByOwner.putIfAbsent(
-          Objects.requireNonNull(pending.owner), nowNanos - pending.arrivalNanos);
       // A throttled bank's requests would displace those that the leader censors.
       if (overdue.size() < MAX_ESCALATION_COUNT
           && !throttle.isRecentlyThrottled(pending.getBankId())

@@ -116,7 +116,7 @@ public final class RequestPool implements ChainListener {
                 scheduler.getMonotonicNanos()),
             scheduler);
     this.overdueRequests = new OverdueRequests(table, router, throttle, this::isAwaitingBatch);
-    this.capacity = new PoolCapacity(table, recentIds, overdueRequests, throttle);
+    this.capacity = new PoolCapacity(table, recentIds);
     this.admissionControl =
         new AdmissionControl(
             new AdmissionWindow<>(
