@@ -20,7 +20,7 @@ final class CreditPolicy implements SharePolicy {
     long level =
         SharePolicy.findLevel(
             credit -> waiting.stream().mapToLong(bank -> bank.getQueuedCostWithin(credit)).sum(),
-            load.targetQueuedCost());
+            (double) load.targetQueuedCost());
     if (share == 0) {
       return Math.min(level, load.banks().stream().mapToLong(BankFlow::getOpenCost).sum());
     }
