@@ -3,8 +3,6 @@ package io.kestrel.testkit.simulator;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.function.Predicate;
 import io.kestrel.client.ClientSettings;
 import io.kestrel.client.ClientStatistics;
 import io.kestrel.core.runtime.Environment;
@@ -13,10 +11,12 @@ import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.server.ServerHooks;
 import java.time.Duration;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A step of load beyond a region's signature checks, from banks with their own connections. */
 class SeparateClientsOverloadTest {
@@ -87,8 +87,15 @@ class SeparateClientsOverloadTest {
 
     Predicate<OverloadScenario.Payment> isCompliant = payment -> payment.bankIndex % 2 == 0;
     assertThat(scenario.findLatency(1, 0, isCompliant)).isLessThan(MAX_OUTCOME_DELAY);
-    assertThat(scenario.countPayments(isCompliant.and(scenario::isOfSmallBank).and(payment -> !payment.isSaved))).isZero();
-    assertThat(scenario.payments.stream().skip(firstSteadyIndex).filter(isCompliant.and(payment -> payment.isSaved)).count())
+    assertThat(
+            scenario.countPayments(
+                isCompliant.and(scenario::isOfSmallBank).and(payment -> !payment.isSaved)))
+        .isZero();
+    assertThat(
+            scenario.payments.stream()
+                .skip(firstSteadyIndex)
+                .filter(isCompliant.and(payment -> payment.isSaved))
+                .count())
         .as("saved payments of the half that follows its share")
         .isGreaterThan(PERIOD_SECONDS * MIN_GOODPUT * 4 / 10);
     assertThat(countEvents("view_changed")).isZero();

@@ -3,7 +3,6 @@ package io.kestrel.core.api.admission;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.kestrel.protocol.transfer.RequestCost;
 import io.kestrel.core.api.call.CallException;
 import io.kestrel.core.api.call.ExecutedState;
 import io.kestrel.core.api.call.Failures;
@@ -166,8 +165,7 @@ public final class AdmissionGate {
 
   /** A bank that uses little of the windows does not wait for the few that have filled them. */
   private boolean isWithinReserve(Ticket ticket) {
-    return ticket.bank.queuedCost == 0
-        && windows.isWithinFraction(ticket, 0.5 / openBankCount);
+    return ticket.bank.queuedCost == 0 && windows.isWithinFraction(ticket, 0.5 / openBankCount);
   }
 
   /** Records the end of a call. If its request still waits, it is never admitted. */

@@ -122,11 +122,11 @@ final class AdmissionWindows {
       if (ticket != null && ticket.certificationSlot != null) {
         ticket.certificationNanos = nowNanos - ticket.certificationSlot.getStartNanos();
         long batchCount = Math.max(1, height - ticket.admittedHeight);
- long batchNanos = ticket.certificationNanos / batchCount;
+        long batchNanos = ticket.certificationNanos / batchCount;
         certification.completeSlot(
             ticket.certificationSlot,
             Math.min(EXCUSED_BATCH_COUNT * batchNanos, MAX_EXCUSED_BATCH_NANOS + extraNanos),
- /* mayBeStall= */ batchCount <= EXCUSED_BATCH_COUNT,
+            /* mayBeStall= */ batchCount <= EXCUSED_BATCH_COUNT,
             nowNanos);
         ticket.bank.uncertifiedCost -= ticket.cost;
         ticket.certificationSlot = null;

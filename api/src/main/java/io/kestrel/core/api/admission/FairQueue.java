@@ -1,11 +1,11 @@
 package io.kestrel.core.api.admission;
 
-import java.util.function.Predicate;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.NavigableSet;
 import java.util.SequencedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,8 +80,7 @@ final class FairQueue {
   }
 
   private void scheduleBank(BankFlow bank) {
-    bank.finishTime =
-        virtualTime + bank.queuedTickets.getFirst().cost / bank.getWeight();
+    bank.finishTime = virtualTime + bank.queuedTickets.getFirst().cost / bank.getWeight();
     bank.sequence = nextSequence++;
     schedule.add(bank);
   }

@@ -47,8 +47,7 @@ final class RatePolicy implements SharePolicy {
         .mapToDouble(
             bank ->
                 Math.min(
-                    bank.recentArrivalCost / ARRIVAL_SMOOTHING_SECONDS,
-                    bank.key.shareCount() * maxRate))
+                    bank.recentArrivalCost / ARRIVAL_SMOOTHING_SECONDS, bank.getWeight() * maxRate))
         .sum();
   }
 

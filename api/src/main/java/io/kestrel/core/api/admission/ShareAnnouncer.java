@@ -1,9 +1,9 @@
 package io.kestrel.core.api.admission;
 
-import io.kestrel.protocol.transfer.RequestCost;
 import io.kestrel.core.api.call.Outbox;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.api.Share;
+import io.kestrel.protocol.transfer.RequestCost;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;

@@ -1,7 +1,7 @@
 package io.kestrel.client.internal.session;
 
-import io.kestrel.protocol.api.Share;
 import io.kestrel.protocol.api.ReplicaState;
+import io.kestrel.protocol.api.Share;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.ArrayList;
