@@ -36,6 +36,7 @@
     <module>command</module>
     <module>payment-files</module>
     <module>gateway</module>
+    <module>mailbox</module>
     <module>auditor</module>
     <module>cli</module>
     <module>tools</module>
@@ -188,6 +189,11 @@
       </dependency>
       <dependency>
         <groupId>io.kestrel</groupId>
+        <artifactId>kestrel-mailbox</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.kestrel</groupId>
         <artifactId>kestrel-auditor</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -272,6 +278,21 @@
         <groupId>org.eclipse.jetty</groupId>
         <artifactId>jetty-server</artifactId>
         <version>12.1.15</version>
+      </dependency>
+      <dependency>
+        <groupId>com.zaxxer</groupId>
+        <artifactId>HikariCP</artifactId>
+        <version>7.1.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.postgresql</groupId>
+        <artifactId>postgresql</artifactId>
+        <version>42.7.15</version>
+      </dependency>
+      <dependency>
+        <groupId>com.h2database</groupId>
+        <artifactId>h2</artifactId>
+        <version>2.5.252</version>
       </dependency>
       <dependency>
         <groupId>org.slf4j</groupId>

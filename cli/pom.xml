@@ -33,6 +33,10 @@
     </dependency>
     <dependency>
       <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-mailbox</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
       <artifactId>kestrel-auditor</artifactId>
     </dependency>
     <dependency>

@@ -35,6 +35,7 @@ import io.kestrel.command.CommandFailure;
 import io.kestrel.command.OutputOptions;
 import io.kestrel.command.profile.LibraryPreloader;
 import io.kestrel.gateway.GatewayCommand;
+import io.kestrel.mailbox.MailboxCommand;
 import io.kestrel.server.runtime.DnsCache;
 import io.kestrel.server.runtime.SoftwareVersion;
 import java.io.PrintWriter;
@@ -92,6 +93,7 @@ public final class Main {
           FeedCommand.class,
           ReceiptCommand.class,
           GatewayCommand.class,
+          MailboxCommand.class,
           LedgerCommand.class,
           AuditCommand.class,
           BackupCommand.class,

@@ -66,6 +66,11 @@ public final class BankClient extends AccountReader {
     return bank.getBankId();
   }
 
+  /** Returns the current key, for messages to other banks. */
+  public BankSigner getSigner() {
+    return new BankSigner(core.getSigning(), core.getGenesis(), getPrincipal());
+  }
+
   /** Returns a client of the same bank whose calls have another deadline. */
   public BankClient withTimeout(Duration timeout) {
     return new BankClient(core, timeout, bank, keyPolicy, resendCheck, openCall);

@@ -8,7 +8,8 @@ import io.kestrel.protocol.crypto.SignatureScheme;
 
 /**
  * An Ed25519 key, which may live in a hardware module. The connection's thread calls it once per
- * request and once per replica session, so the time that it takes delays the whole connection.
+ * request and once per replica session, so the time that it takes delays the whole connection. A
+ * {@code Messenger} also calls it, on several threads.
  */
 public interface Signer {
   /** Returns a signer for a key in memory. */

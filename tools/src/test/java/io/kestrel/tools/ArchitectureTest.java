@@ -91,9 +91,10 @@ class ArchitectureTest {
     "command, protocol|client|support|command",
     "gateway, protocol|client|support|command|paymentfiles|gateway",
     "paymentfiles, protocol|client|support|command|paymentfiles",
+    "mailbox, protocol|client|support|command|mailbox",
     "auditor, protocol|ledger|core|storage|support|server|client|command|auditor",
     "server, protocol|consensus|ledger|core|storage|support|server",
-    "cli, protocol|consensus|ledger|core|storage|support|server|client|command|gateway|paymentfiles|auditor|cli",
+    "cli, protocol|consensus|ledger|core|storage|support|server|client|command|gateway|paymentfiles|mailbox|auditor|cli",
     "testkit, protocol|consensus|ledger|core|storage|support|server|client|testkit"
   })
   void moduleUsesOnlyLowerModules(String module, String allowedModules) {

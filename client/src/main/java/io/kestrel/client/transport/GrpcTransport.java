@@ -139,10 +139,12 @@ public final class GrpcTransport implements FrameTransport, AutoCloseable {
     if (sslContexts.size() == MAX_SSL_CONTEXT_COUNT) {
       sslContexts.clear();
     }
-    return sslContexts.computeIfAbsent(identityKey, this::createSslContext);
+    return sslContexts.computeIfAbsent(identityKey, key -> createSslContext(signing, key));
   }
 
-  private SslContext createSslContext(@Nullable PublicKey identityKey) {
+  /** Trusts only {@code identityKey}, or any identity key if that is null. */
+  public static SslContext createSslContext(
+      SigningContext signing, @Nullable PublicKey identityKey) {
     try {
       SslContext sslContext =
           GrpcSslContexts.forClient()

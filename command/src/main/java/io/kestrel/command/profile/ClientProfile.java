@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -115,14 +116,24 @@ public record ClientProfile(
 
   /** Opens a connection to the profile's region, which the caller must close. */
   public RegionConnection openConnection(ClientSettings settings) {
+    return openConnection(settings, builder -> builder.stateFile(stateFile));
+  }
+
+  /** Does the same without the state file, for a client that submits nothing. */
+  public RegionConnection openStatelessConnection(ClientSettings settings) {
+    return openConnection(settings, builder -> builder);
+  }
+
+  private RegionConnection openConnection(
+      ClientSettings settings, UnaryOperator<RegionConnection.Builder> addState) {
     Genesis genesis = GenesisFile.read(genesisFile);
     LibraryPreloader.waitUntilLoaded();
     try {
-      return RegionConnection.builder(genesis, region)
+      return addState
+          .apply(RegionConnection.builder(genesis, region))
           .readFilesBeside(genesisFile)
           .seedAddresses(seedAddresses)
           .settings(settings)
-          .stateFile(stateFile)
           .skipConsistencyProof(skipsConsistencyProof)
           .open();
     } catch (IOException exception) {
