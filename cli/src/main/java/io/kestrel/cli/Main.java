@@ -6,6 +6,7 @@ import io.kestrel.cli.bootstrap.BootstrapCommand;
 import io.kestrel.cli.client.AccountCommand;
 import io.kestrel.cli.client.FeedCommand;
 import io.kestrel.cli.client.GroupCommand;
+import io.kestrel.cli.client.InboxCommand;
 import io.kestrel.cli.client.ReceiptCommand;
 import io.kestrel.cli.client.ReservationCommand;
 import io.kestrel.cli.client.ReturnCommand;
@@ -91,6 +92,7 @@ public final class Main {
           ReturnCommand.class,
           AccountCommand.class,
           FeedCommand.class,
+          InboxCommand.class,
           ReceiptCommand.class,
           GatewayCommand.class,
           MailboxCommand.class,
@@ -115,6 +117,7 @@ public final class Main {
           "reservation",
           "return",
           "account",
+          "inbox",
           "feed");
 
   @Option(

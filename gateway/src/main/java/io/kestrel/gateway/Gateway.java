@@ -47,6 +47,7 @@ final class Gateway implements AutoCloseable {
   private final ReadinessCheck readiness;
   private final HttpServer server;
   private final MessageService messages;
+  private final InboxRoutes inbox;
 
   /** {@code token} permits every call, and {@code readToken} those with the method GET. */
   Gateway(
@@ -54,7 +55,8 @@ final class Gateway implements AutoCloseable {
       @Nullable AccessToken readToken,
       BankClient bank,
       EarlierPayments.Factory earlierPayments,
-      Signer signer)
+      Signer signer,
+      InboxRoutes.ConnectionFactory inboxConnection)
       throws IOException {
     this.token = token;
     this.readToken = readToken;
@@ -65,6 +67,8 @@ final class Gateway implements AutoCloseable {
     routes.addAll(submissions.listRoutes());
     routes.addAll(reads.listRoutes());
     messages = new MessageService(bank, earlierPayments);
+    inbox = new InboxRoutes(inboxConnection, messages.getMessenger(), bank.getRecoveryCount());
+    routes.addAll(inbox.listRoutes());
     routes.addAll(
         new MessageRoutes(messages, bodyReader, submissions, responseWriter, metrics).listRoutes());
     routes.addAll(
@@ -212,6 +216,7 @@ final class Gateway implements AutoCloseable {
   @Override
   public void close() {
     server.close();
+    inbox.close();
     messages.close();
   }
 }

@@ -106,7 +106,8 @@ public final class GatewayCommand implements Callable<Integer> {
         readToken,
         connection.getBank(),
         BankMigrateCommand.createSharedPaymentsFactory(connection),
-        connection.getProfile().readSigner());
+        connection.getProfile().readSigner(),
+        connectionOptions::openConnection);
   }
 
   private void startListening(Gateway gateway, ListenAddress address) throws IOException {

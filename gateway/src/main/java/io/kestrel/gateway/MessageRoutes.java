@@ -128,7 +128,7 @@ final class MessageRoutes {
 
   private static int selectStatus(TransactionStatus.State state) {
     return switch (state) {
-      case SETTLED, RELEASED -> HTTP_OK;
+      case SETTLED, RELEASED, STORED -> HTTP_OK;
       case RESERVED, NOT_CREDITED -> HTTP_ACCEPTED;
       case PARTLY_SETTLED -> HTTP_MULTI_STATUS;
       case REFUSED, HELD, UNRESOLVED -> HTTP_BAD_REQUEST;

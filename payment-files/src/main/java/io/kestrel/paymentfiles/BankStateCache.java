@@ -4,6 +4,7 @@ import io.kestrel.client.BankClient;
 import io.kestrel.client.BankIdentity;
 import io.kestrel.client.Directory;
 import io.kestrel.client.Verified;
+import io.kestrel.client.message.Messenger;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -35,6 +36,7 @@ final class BankStateCache implements AutoCloseable {
   }
 
   private final BankClient bank;
+  private final Messenger messenger;
   private final AtomicReference<@Nullable Snapshot> latest = new AtomicReference<>();
   private final Thread refresher =
       Thread.ofVirtual().name("directory-refresh").unstarted(this::refreshPeriodically);
@@ -44,6 +46,11 @@ final class BankStateCache implements AutoCloseable {
 
   BankStateCache(BankClient bank) {
     this.bank = bank;
+    this.messenger = new Messenger(bank);
+  }
+
+  Messenger getMessenger() {
+    return messenger;
   }
 
   /** Reads only if the latest snapshot is not usable. */
@@ -69,6 +76,8 @@ final class BankStateCache implements AutoCloseable {
   synchronized CompletableFuture<Snapshot> shareRead() {
     if (sharedRead == null) {
       refresher.start();
+      // The first payment then waits for both reads at once.
+      var _ = messenger.getContacts();
     }
     if (sharedRead == null || sharedRead.isDone()) {
       sharedRead = startRead();
@@ -110,5 +119,6 @@ final class BankStateCache implements AutoCloseable {
   @Override
   public void close() {
     refresher.interrupt();
+    messenger.close();
   }
 }

@@ -22,7 +22,8 @@ public final class FileOptions {
       paramLabel = "FILE",
       description =
           "A CSV file with the columns id, from, to, amount and currency, or an ISO 20022 message"
-              + " in *.xml: pacs.008, pacs.009, pacs.004, pacs.028 or pacs.002.")
+              + " in *.xml: pacs.008, pacs.009, pacs.004, pacs.028, pacs.002, camt.056, camt.029 or"
+              + " pain.013.")
   Path file;
 
   @Option(

@@ -63,7 +63,7 @@ final class FileSubmission {
   private final SubmissionWindow window;
   private final @Nullable String stopReason;
   private final RowRouter router;
-  private final @Nullable Duration reservationDuration;
+  private final MessageDelivery delivery;
   private int answeredCount;
 
   /** Set by the first failed read. No read follows it, since each would wait for a timeout. */
@@ -86,7 +86,7 @@ final class FileSubmission {
     this.batch = batch;
     this.earlierPayments = earlierPayments;
     router = new RowRouter(bank);
-    reservationDuration = options.reservationDuration;
+    delivery = new MessageDelivery(bank, spool, options.reservationDuration);
     stopReason =
         status.staleness() == null
             ? null
@@ -171,11 +171,15 @@ final class FileSubmission {
   }
 
   private CompletableFuture<Outcome> submitRow(Instruction row) {
+    Transfer transfer = createTransfer(row);
     CompletableFuture<Outcome> submission =
         row.route() == null
-            ? bank.submit(createTransfer(row))
-            : bank.submitRouted(
-                createTransfer(row), directory -> router.isRouteValid(row, directory));
+            ? bank.submit(transfer)
+            : delivery.submitPayment(
+                row,
+                transfer,
+                () ->
+                    bank.submitRouted(transfer, directory -> router.isRouteValid(row, directory)));
     return batchPlanner == null
         ? submission
         : submission.thenCompose(
@@ -204,6 +208,7 @@ final class FileSubmission {
                   PaymentKeys.createForTransaction(null, ids.transactionId()).alternateId())
               .withDerivedId(true);
     }
+    Duration reservationDuration = delivery.findReservationDuration(row);
     return reservationDuration == null
         ? transfer
         : transfer.withAction(
@@ -224,7 +229,7 @@ final class FileSubmission {
         /* mustBeCurrent= */ rows.stream().anyMatch(row -> !listOmittedUuids(row).isEmpty()));
     for (int index = 0; index < rows.size(); index++) {
       try {
-        routedRows.add(router.routeRow(rows.get(index)));
+        routedRows.add(delivery.prepareRow(router.routeRow(rows.get(index))));
       } catch (RefusalException refusal) {
         refusalsByIndex.put(index, new RowPlan.Refuse(rows.get(index), refusal));
       }
@@ -369,7 +374,9 @@ final class FileSubmission {
   private boolean hasOtherMode(Instruction row, Transfer recorded) {
     return row.identifiers() instanceof Identifiers.Transaction
         && recorded.getKind()
-            == (reservationDuration == null ? TransferKind.RESERVATION : TransferKind.PAYMENT);
+            == (delivery.findReservationDuration(row) == null
+                ? TransferKind.RESERVATION
+                : TransferKind.PAYMENT);
   }
 
   /** Returns the transfer of {@code row}, with the details hash and mode of {@code recorded}. */

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param code the reason code of a pacs.004 or the status of a pacs.002, or empty
  * @param timeError empty unless a date or time is in the future in this machine's time zone, but
  *     not in all. The transaction is then valid only as a resend.
+ * @param documentOffset that of its message in the {@link DocumentSpool}
  */
 record FollowUp(
     Identifiers.Transaction ids,
@@ -32,7 +33,8 @@ record FollowUp(
     @Nullable Amount returnedAmount,
     String returnId,
     String code,
-    String timeError)
+    String timeError,
+    long documentOffset)
     implements Encodable {
   static final String REJECTION_CODE = "RJCT";
   private static final int MAX_ERROR_BYTES = 1024;
@@ -62,12 +64,26 @@ record FollowUp(
         reader.readOptional(Amount::decode),
         reader.readString(Identifiers.MAX_TEXT_BYTES),
         reader.readString(Identifiers.MAX_TEXT_BYTES),
-        reader.readString(MAX_ERROR_BYTES));
+        reader.readString(MAX_ERROR_BYTES),
+        reader.readLong());
   }
 
   FollowUp withoutPosition() {
     return new FollowUp(
-        ids, Entry.NO_POSITION, route, originalAmount, returnedAmount, returnId, code, timeError);
+        ids,
+        Entry.NO_POSITION,
+        route,
+        originalAmount,
+        returnedAmount,
+        returnId,
+        code,
+        timeError,
+        documentOffset);
+  }
+
+  FollowUp withDocument(long offset) {
+    return new FollowUp(
+        ids, position, route, originalAmount, returnedAmount, returnId, code, timeError, offset);
   }
 
   /** Returns null unless this transaction states another amount than {@code original} has. */
@@ -92,6 +108,7 @@ record FollowUp(
         .writeOptional(returnedAmount)
         .writeString(returnId)
         .writeString(code)
-        .writeString(timeError);
+        .writeString(timeError)
+        .writeLong(documentOffset);
   }
 }

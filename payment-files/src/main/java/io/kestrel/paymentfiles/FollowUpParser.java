@@ -85,7 +85,8 @@ final class FollowUpParser {
             : transaction.findElement("RtrRsnInf") == null
                 ? groupReasonCode
                 : transaction.getText("RtrRsnInf", "Rsn", "Cd"),
-        timeError);
+        timeError,
+        DocumentSpool.NO_DOCUMENT);
   }
 
   private String parseStatus(MessageElement transaction) {

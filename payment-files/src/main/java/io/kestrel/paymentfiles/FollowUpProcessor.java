@@ -21,6 +21,7 @@ import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.TransactionHashes;
 import io.kestrel.protocol.transfer.Transfer;
+import io.kestrel.protocol.transfer.TransferKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,6 +57,7 @@ final class FollowUpProcessor {
   private final BankClient bank;
   private final FollowUpBindings bindings;
   private final IncomingPayments incoming;
+  private final MessageDelivery delivery;
   private final @Nullable KeyPolicy keyPolicy;
   private final Consumer<Outcome> outcomeListener;
 
@@ -63,9 +65,13 @@ final class FollowUpProcessor {
   private final TransferIdMap returnCounts = new TransferIdMap();
 
   FollowUpProcessor(
-      IncomingPayments incoming, @Nullable KeyPolicy keyPolicy, Consumer<Outcome> outcomeListener) {
+      IncomingPayments incoming,
+      MessageDelivery delivery,
+      @Nullable KeyPolicy keyPolicy,
+      Consumer<Outcome> outcomeListener) {
     this.bank = incoming.bank();
     this.incoming = incoming;
+    this.delivery = delivery;
     this.bindings = new FollowUpBindings(bank, incoming.ledger());
     this.keyPolicy = keyPolicy;
     this.outcomeListener = outcomeListener;
@@ -307,6 +313,8 @@ final class FollowUpProcessor {
             "another transaction of the message is the same return; give each its own RtrId");
       }
     }
+    delivery.deliverFollowUp(
+        order, TransferKind.RETURN, id, credit, /* isRecorded= */ recorded != null);
     byte[] reference = order.code().getBytes(UTF_8);
     Outcome outcome =
         awaitOutcome(
@@ -379,6 +387,12 @@ final class FollowUpProcessor {
       }
       // A reservation ends once under any IDs, so a new MsgId may repeat a failed commit.
       UUID id = deriveAnswerId(answer, reservation, messageId);
+      delivery.deliverFollowUp(
+          answer,
+          isRejection ? TransferKind.REJECTION : TransferKind.COMMIT,
+          id,
+          reservation,
+          /* isRecorded= */ false);
       Outcome outcome =
           awaitOutcome(
               () ->

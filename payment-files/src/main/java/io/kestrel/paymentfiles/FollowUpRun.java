@@ -84,7 +84,10 @@ final class FollowUpRun {
     router = new RowRouter(ledger);
     processor =
         new FollowUpProcessor(
-            new IncomingPayments(bank, ledger, router), keyPolicy, outcomeListener);
+            new IncomingPayments(bank, ledger, router),
+            new MessageDelivery(ledger, spool, null),
+            keyPolicy,
+            outcomeListener);
   }
 
   /**

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param transfer as the file states it, without a {@link FileTag}
  * @param earliestMillis an entry with an earlier chain time cannot be this payment
  * @param route null for a CSV row
+ * @param documentOffset that of its message in the {@link DocumentSpool}, if it has one
  */
 public record Instruction(
     int line,
@@ -28,8 +29,19 @@ public record Instruction(
     Identifiers identifiers,
     RowDetails details,
     long earliestMillis,
-    @Nullable Route route)
+    @Nullable Route route,
+    long documentOffset)
     implements Encodable {
+  Instruction(
+      int line,
+      Transfer transfer,
+      Identifiers identifiers,
+      RowDetails details,
+      long earliestMillis,
+      @Nullable Route route) {
+    this(line, transfer, identifiers, details, earliestMillis, route, DocumentSpool.NO_DOCUMENT);
+  }
+
   Instruction(
       int line,
       Transfer transfer,
@@ -46,7 +58,8 @@ public record Instruction(
         Identifiers.decode(reader),
         RowDetails.decode(reader),
         reader.readLong(),
-        reader.readOptional(Route::decode));
+        reader.readOptional(Route::decode),
+        reader.readLong());
   }
 
   public List<UUID> listKeys() {
@@ -61,7 +74,8 @@ public record Instruction(
               && id.equals(transaction.findUetr());
       keyedTransfer = keyedTransfer.withAlternateId(alternateId).withDerivedId(!isUetr);
     }
-    return new Instruction(line, keyedTransfer, identifiers, details, earliestMillis, route);
+    return new Instruction(
+        line, keyedTransfer, identifiers, details, earliestMillis, route, documentOffset);
   }
 
   Instruction withAccounts(long payerAccount, long payeeAccount) {
@@ -75,7 +89,12 @@ public record Instruction(
                 transfer.reference())
             .withAlternateId(transfer.alternateId())
             .withDerivedId(transfer.hasDerivedId());
-    return new Instruction(line, routed, identifiers, details, earliestMillis, route);
+    return new Instruction(
+        line, routed, identifiers, details, earliestMillis, route, documentOffset);
+  }
+
+  Instruction withDocument(long offset) {
+    return new Instruction(line, transfer, identifiers, details, earliestMillis, route, offset);
   }
 
   /**
@@ -116,6 +135,7 @@ public record Instruction(
         .write(identifiers)
         .write(details)
         .writeLong(earliestMillis)
-        .writeOptional(route);
+        .writeOptional(route)
+        .writeLong(documentOffset);
   }
 }

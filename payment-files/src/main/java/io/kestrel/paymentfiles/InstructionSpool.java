@@ -53,6 +53,7 @@ public final class InstructionSpool implements Closeable {
 
   private final ByteArrayOutputStream memory = new ByteArrayOutputStream();
   private final DataOutputStream output;
+  private final DocumentSpool documents;
   private DataInputStream input = new DataInputStream(InputStream.nullInputStream());
   private final ByteWriter encoder = new ByteWriter();
   private final TransferIdMap linesById = new TransferIdMap();
@@ -68,16 +69,20 @@ public final class InstructionSpool implements Closeable {
   private long idSetHash;
 
   InstructionSpool() throws IOException {
-    this(
-        FileChannel.open(
-            Files.createTempFile("kestrel-", ".spool"),
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.DELETE_ON_CLOSE));
+    this(openTemporaryFile());
+  }
+
+  static FileChannel openTemporaryFile() throws IOException {
+    return FileChannel.open(
+        Files.createTempFile("kestrel-", ".spool"),
+        StandardOpenOption.READ,
+        StandardOpenOption.WRITE,
+        StandardOpenOption.DELETE_ON_CLOSE);
   }
 
   private InstructionSpool(@Nullable FileChannel channel) {
     this.channel = channel;
+    documents = new DocumentSpool(/* isInMemory= */ channel == null);
     output =
         new DataOutputStream(
             channel == null
@@ -237,6 +242,10 @@ public final class InstructionSpool implements Closeable {
     }
   }
 
+  DocumentSpool getDocuments() {
+    return documents;
+  }
+
   boolean hasTxId() {
     return hasTxId;
   }
@@ -318,6 +327,7 @@ public final class InstructionSpool implements Closeable {
 
   @Override
   public void close() throws IOException {
+    documents.close();
     if (channel != null) {
       channel.close();
     }

@@ -1,9 +1,11 @@
 package io.kestrel.paymentfiles;
 
+import io.kestrel.client.Contacts;
 import io.kestrel.client.Directory;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.UuidSpellings;
+import io.kestrel.client.message.Messenger;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.Transfer;
@@ -51,6 +53,21 @@ public interface LedgerClient {
 
   /** Reads the directory anew, unless the ledger is known to be stale. */
   Directory confirmDirectory();
+
+  /** Returns null if this client delivers no messages. */
+  default @Nullable Messenger findMessenger() {
+    return null;
+  }
+
+  /** Returns the contacts of {@link #findMessenger}, which may be cached. */
+  default Contacts readContacts() {
+    return Contacts.EMPTY;
+  }
+
+  /** Returns {@code outcome}, which is that of a row, after passing it to any listener. */
+  default Outcome reportOutcome(Outcome outcome) {
+    return outcome;
+  }
 
   /** Finds the commit, rejection or expiry of the reservation at {@code position}. */
   Optional<TransferReceipt> findReservationEnd(long position);

@@ -8,6 +8,7 @@ import io.kestrel.paymentfiles.iso20022.MessageKind;
 import io.kestrel.paymentfiles.iso20022.MessageParser;
 import io.kestrel.paymentfiles.iso20022.MessageType;
 import io.kestrel.paymentfiles.iso20022.SettlementTerms;
+import io.kestrel.paymentfiles.iso20022.TransactionDocument;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
@@ -38,6 +39,7 @@ final class MessageReader implements MessageParser.Listener {
 
   private final FollowUpParser followUpParser = new FollowUpParser();
   private @Nullable MessageType type;
+  private @Nullable TransactionDocument document;
 
   /** Null until it is read, or if it violates the schema. */
   private @Nullable MessageElement groupHeader;
@@ -100,6 +102,7 @@ final class MessageReader implements MessageParser.Listener {
   @Override
   public void startMessage(MessageType messageType) {
     type = messageType;
+    document = new TransactionDocument(messageType);
   }
 
   @Override
@@ -136,6 +139,7 @@ final class MessageReader implements MessageParser.Listener {
 
   @Override
   public void acceptGroupRecord(MessageElement record) {
+    requireNonNull(document).addGroupRecord(record);
     if (!record.getName().equals("GrpHdr")) {
       spool.runCheck(record.getLine(), () -> followUpParser.addOriginalGroup(record));
       return;
@@ -211,10 +215,17 @@ final class MessageReader implements MessageParser.Listener {
       return;
     }
     try {
+      long offset =
+          spool
+              .getDocuments()
+              .addDocument(
+                  requireNonNull(document).getPrefix(transaction),
+                  document.formatRemainder(transaction));
       if (getKind().isCreditTransfer()) {
-        spool.addInstruction(line, () -> parseCreditTransfer(header, transaction));
+        spool.addInstruction(
+            line, () -> parseCreditTransfer(header, transaction).withDocument(offset));
       } else if (spool.runCheck(line, () -> SettlementTerms.validateExpiry(transaction))) {
-        spool.addFollowUp(line, () -> parseFollowUp(header, transaction));
+        spool.addFollowUp(line, () -> parseFollowUp(header, transaction).withDocument(offset));
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);

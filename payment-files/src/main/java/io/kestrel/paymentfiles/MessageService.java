@@ -9,8 +9,10 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.UuidSpellings;
 import io.kestrel.client.internal.session.Failures;
+import io.kestrel.client.message.Messenger;
 import io.kestrel.command.CommandFailure;
 import io.kestrel.command.LookupBatcher;
+import io.kestrel.paymentfiles.iso20022.Notice;
 import io.kestrel.paymentfiles.iso20022.StatusReportWriter;
 import io.kestrel.paymentfiles.iso20022.TransactionStatus.State;
 import io.kestrel.protocol.api.ErrorCode;
@@ -50,6 +52,7 @@ public final class MessageService implements AutoCloseable {
     private final String id;
     private final String name;
     private @Nullable MessageHeader header;
+    private @Nullable Notice notice;
     private String errors = "";
 
     /** Validates {@code body}, and retains none of it. */
@@ -72,6 +75,21 @@ public final class MessageService implements AutoCloseable {
       }
       id = reader.getMessageId();
       name = reader.getMessageName();
+      if (name.isEmpty()) {
+        parseNotice(body);
+      }
+    }
+
+    private void parseNotice(byte[] body) {
+      try {
+        Notice parsed = Notice.findInDocument(body);
+        if (parsed != null) {
+          options.validateMode(/* isCreditTransferMessage= */ false);
+          notice = parsed;
+        }
+      } catch (InputException exception) {
+        errors = String.valueOf(exception.getMessage());
+      }
     }
 
     public int getTransactionCount() {
@@ -121,6 +139,14 @@ public final class MessageService implements AutoCloseable {
    */
   public Answer answerMessage(Message message, Consumer<Outcome> outcomeListener)
       throws IOException, InterruptedException {
+    if (message.notice != null) {
+      Writer report = new StringBuilderWriter();
+      State state =
+          new NoticeSubmission(message.notice)
+              .sendNotice(new CachedClient(bank, outcomeListener), report)
+              .state();
+      return new Answer(report.toString(), Set.of(state), Set.of());
+    }
     MessageHeader header = message.header;
     if (header == null) {
       return rejectMessage(message, message.errors);
@@ -174,6 +200,10 @@ public final class MessageService implements AutoCloseable {
     Writer report = new StringBuilderWriter();
     StatusReportWriter.writeRejection(report, message.id, message.name, errors.lines().toList());
     return new Answer(report.toString(), Set.of(State.REFUSED), Set.of());
+  }
+
+  public Messenger getMessenger() {
+    return cache.getMessenger();
   }
 
   @Override
@@ -265,7 +295,8 @@ public final class MessageService implements AutoCloseable {
       return super.submitRouted(transfer, isRouteValid).thenApply(this::reportOutcome);
     }
 
-    private Outcome reportOutcome(Outcome outcome) {
+    @Override
+    public Outcome reportOutcome(Outcome outcome) {
       outcomeListener.accept(outcome);
       return outcome;
     }

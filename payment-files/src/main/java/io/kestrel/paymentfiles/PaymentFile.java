@@ -59,7 +59,7 @@ public final class PaymentFile implements Closeable {
       throw new InputException(
           "--file=%s is a directory, expected a CSV or XML file".formatted(file));
     }
-    boolean isXml = FilenameUtils.getExtension(file.toString()).equalsIgnoreCase("xml");
+    boolean isXml = isXmlFile(file);
     if (isXml && (options.batchName != null || options.decimalSeparator != null)) {
       throw new InputException(
           "--batch and --decimal-separator are for CSV; omit them for " + file);
@@ -105,6 +105,10 @@ public final class PaymentFile implements Closeable {
     }
   }
 
+  static boolean isXmlFile(Path file) {
+    return FilenameUtils.getExtension(file.toString()).equalsIgnoreCase("xml");
+  }
+
   /** Prints the number of transfers and each currency's sum. */
   public void printTotals(OutputOptions output) {
     // Only the ledger can show that these errors do not apply.
@@ -139,7 +143,7 @@ public final class PaymentFile implements Closeable {
       boolean hasSelfContainedReceipts,
       OutputOptions output)
       throws IOException, InterruptedException {
-    validateResultFile();
+    validateResultFile(resultFile, options.file);
     BankClient bank = client.beginRun();
     ReceiptDirectory receipts =
         options.receiptDirectory == null
@@ -295,10 +299,10 @@ public final class PaymentFile implements Closeable {
     writer.finish();
   }
 
-  private void validateResultFile() throws IOException {
+  static void validateResultFile(Path resultFile, Path inputFile) throws IOException {
     if (Files.exists(resultFile, LinkOption.NOFOLLOW_LINKS)
         && (!Files.isRegularFile(resultFile, LinkOption.NOFOLLOW_LINKS)
-            || Files.isSameFile(resultFile, options.file))) {
+            || Files.isSameFile(resultFile, inputFile))) {
       throw new InputException(
           "--result-file=%s, expected a regular file other than --file".formatted(resultFile));
     }

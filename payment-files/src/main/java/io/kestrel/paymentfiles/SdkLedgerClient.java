@@ -2,11 +2,13 @@ package io.kestrel.paymentfiles;
 
 import io.kestrel.client.BankClient;
 import io.kestrel.client.BankIdentity;
+import io.kestrel.client.Contacts;
 import io.kestrel.client.Directory;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.ReservationStatus;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
+import io.kestrel.client.message.Messenger;
 import io.kestrel.command.Retries;
 import io.kestrel.command.Staleness;
 import io.kestrel.protocol.api.ErrorCode;
@@ -92,6 +94,16 @@ class SdkLedgerClient implements LedgerClient {
     return mustBeCurrent
         ? Staleness.requireCurrent(readSnapshot().directory())
         : getSnapshot().directory().value();
+  }
+
+  @Override
+  public Messenger findMessenger() {
+    return cache.getMessenger();
+  }
+
+  @Override
+  public Contacts readContacts() {
+    return limitSharedRead(cache.getMessenger().getContacts()).join();
   }
 
   @Override

@@ -146,6 +146,38 @@ class GuideTest {
   }
 
   @Test
+  void followsGuideForMessages() throws IOException, InterruptedException {
+    try (PortReservations ports = new PortReservations()) {
+      assertThat(
+              Guide.runCommands(
+                  "docs/messages.md",
+                  directory,
+                  Map.of(
+                      "PAYER_ADDRESS",
+                      ports.reserveAddress(),
+                      "PAYEE_ADDRESS",
+                      ports.reserveAddress())))
+          .containsSubsequence(
+              "<TxSts>ACSP",
+              "\"reservation\",\"is_credit\":false",
+              "Chidi Okafor",
+              "<TxSts>ACSC",
+              "\"payment\",\"is_credit\":true",
+              "Chidi Okafor",
+              "\"status\",\"is_credit\":false",
+              "<TxSts>ACCP",
+              "FUNDING-17",
+              "\"reason_code\":\"AC04\"",
+              "<GrpSts>ACTC",
+              "\"notice\"",
+              "RECALL-1",
+              "\"return\",\"is_credit\":true",
+              "\"FOCR\"",
+              "return from bank 6, 6.00 EUR, ACSC FOCR, credit, message delivered");
+    }
+  }
+
+  @Test
   void followsGuideForTheDirectory() throws IOException, InterruptedException {
     assertThat(Guide.runCommands("docs/directory.md", directory, Map.of()))
         .containsPattern("DEUTDEFFXXX DEBLZ:50070010 +EUR=1 USD=2");

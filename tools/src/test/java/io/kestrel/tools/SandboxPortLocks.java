@@ -55,7 +55,8 @@ final class SandboxPortLocks implements AutoCloseable {
             List.of(directory.resolve("sandbox.toml"), directory.resolve("bootstrap.txt")));
     try (Stream<Path> children = Files.list(directory)) {
       children
-          .map(child -> child.resolve("replica.toml"))
+          .flatMap(
+              child -> Stream.of(child.resolve("replica.toml"), child.resolve("addresses.toml")))
           .filter(Files::exists)
           .forEach(files::add);
     }

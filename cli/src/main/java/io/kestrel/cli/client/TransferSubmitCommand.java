@@ -11,6 +11,7 @@ import io.kestrel.command.profile.ConnectionOptions;
 import io.kestrel.command.profile.ProfileConnection;
 import io.kestrel.command.view.OutcomeView;
 import io.kestrel.paymentfiles.FileOptions;
+import io.kestrel.paymentfiles.NoticeSubmission;
 import io.kestrel.paymentfiles.PaymentFile;
 import io.kestrel.paymentfiles.migration.BankMigrateCommand;
 import io.kestrel.protocol.entry.ResultCode;
@@ -106,6 +107,10 @@ final class TransferSubmitCommand implements Callable<Integer> {
       throw new InputException(
           "%s describe one transfer, and cannot be combined with --file".formatted(excess));
     }
+    NoticeSubmission notice = NoticeSubmission.findInFile(options);
+    if (notice != null) {
+      return submitNotice(notice, options);
+    }
     try (PaymentFile file = PaymentFile.read(options)) {
       if (options.isDryRun()) {
         file.printTotals(output);
@@ -122,6 +127,18 @@ final class TransferSubmitCommand implements Callable<Integer> {
             ? ExitCode.OK
             : ExitCode.SOFTWARE;
       }
+    }
+  }
+
+  private int submitNotice(NoticeSubmission notice, FileOptions options) throws IOException {
+    if (options.isDryRun()) {
+      notice.printValidity(output);
+      return ExitCode.OK;
+    }
+    try (ProfileConnection connection = connectionOptions.openConnection()) {
+      return notice.submitFile(connection.getBank(), options, output)
+          ? ExitCode.OK
+          : ExitCode.SOFTWARE;
     }
   }
 

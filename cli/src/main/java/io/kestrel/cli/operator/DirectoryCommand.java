@@ -23,8 +23,15 @@ import picocli.CommandLine.Option;
 /** {@code kestrel directory}. */
 @Command(
     name = "directory",
-    description = "Set and list the banks' BICs, clearing member IDs and settlement accounts.",
-    subcommands = DirectoryCommand.SetEntry.class)
+    description =
+        "Set and list the banks' BICs, settlement accounts, encryption keys and mailboxes.",
+    subcommands = {
+      DirectoryCommand.SetEntry.class,
+      ContactCommands.SetKey.class,
+      ContactCommands.SetAcceptance.class,
+      ContactCommands.SetMailbox.class,
+      ContactCommands.ListContacts.class
+    })
 public final class DirectoryCommand {
   @Command(
       name = "set",

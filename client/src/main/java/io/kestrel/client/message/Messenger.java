@@ -37,6 +37,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -167,12 +168,12 @@ public final class Messenger implements AutoCloseable {
             ? CompletableFuture.completedFuture(null)
             : deliverMessage(payeeBankId, key, content);
     return delivery
-        .handle(
-            (ignored, failure) ->
-                failure == null
+        .handle((ignored, failure) -> Optional.ofNullable(failure))
+        .thenCompose(
+            failure ->
+                failure.isEmpty()
                     ? submission.get()
-                    : refusal.get().thenApply(outcome -> explainRefusal(outcome, failure)))
-        .thenCompose(Function.identity())
+                    : refusal.get().thenApply(outcome -> explainRefusal(outcome, failure.get())))
         .thenCompose(
             outcome -> deliverForReceipt(outcome, payeeBankId == null ? null : key, content));
   }

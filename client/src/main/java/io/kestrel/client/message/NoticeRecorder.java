@@ -145,7 +145,8 @@ final class NoticeRecorder {
     byte[] reference = (REFERENCE_PREFIX + address.getSenderBankId()).getBytes(UTF_8);
     return bank.submit(
             new Transfer(MessageKeys.getKey(address), 0, 0, 0, Transfer.NO_CURRENCY, reference)
-                .withAction(Action.CANCELLATION))
+                .withAction(Action.CANCELLATION)
+                .withDerivedId(true))
         .thenAccept(
             outcome -> {
               if (outcome instanceof Outcome.Refused || outcome instanceof Outcome.Unknown) {

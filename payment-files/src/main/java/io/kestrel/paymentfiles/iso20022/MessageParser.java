@@ -2,7 +2,6 @@ package io.kestrel.paymentfiles.iso20022;
 
 import static io.kestrel.paymentfiles.iso20022.MessageType.NAMESPACE_PREFIX;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -61,7 +60,7 @@ public final class MessageParser extends DefaultHandler {
   private static final int MAX_PREFIX_COUNT = 256;
 
   /** The business areas head and nvlp are ISO's own headers and envelopes. */
-  private static final Pattern OTHER_MESSAGE_NAMESPACE =
+  static final Pattern OTHER_MESSAGE_NAMESPACE =
       Pattern.compile(NAMESPACE_PREFIX + "(?!head|nvlp).*");
 
   /**
@@ -148,8 +147,7 @@ public final class MessageParser extends DefaultHandler {
       isRecordValid = true;
     }
     if (isRecordStart || !openElements.isEmpty()) {
-      MessageElement element =
-          new MessageElement(name, line, requireNonNullElse(attributes.getValue("", "Ccy"), ""));
+      MessageElement element = new MessageElement(namespace, name, line, attributes);
       if (!openElements.isEmpty()) {
         openElements.getLast().addChild(element);
       }
@@ -160,12 +158,16 @@ public final class MessageParser extends DefaultHandler {
     }
   }
 
-  /** Returns whether an element outside the message is its root, and rejects other payments. */
-  private boolean startMessage(String namespace, String name) throws SAXException {
+  static void requireXmlVersion(@Nullable Locator locator) throws SAXException {
     if (locator instanceof Locator2 source && !"1.0".equals(source.getXMLVersion())) {
       // XML 1.1 admits control characters, which the status report could not repeat.
       throw new SAXException("XML version=%s, expected 1.0".formatted(source.getXMLVersion()));
     }
+  }
+
+  /** Returns whether an element outside the message is its root, and rejects other payments. */
+  private boolean startMessage(String namespace, String name) throws SAXException {
+    requireXmlVersion(locator);
     MessageType found = MessageType.findByNamespace(namespace);
     boolean isRoot =
         found != null && (name.equals("Document") || name.equals(found.kind().messageElement));
@@ -201,7 +203,8 @@ public final class MessageParser extends DefaultHandler {
   private static SAXException createRootError(String actual) {
     return new SAXException(
         "found %s, expected the element Document in the namespace %sNAME, where NAME is one of %s"
-            .formatted(actual, NAMESPACE_PREFIX, MessageType.describeTypes()));
+            .formatted(
+                actual, NAMESPACE_PREFIX, MessageType.describeTypes() + ", " + Notice.TYPE_NAMES));
   }
 
   @Override

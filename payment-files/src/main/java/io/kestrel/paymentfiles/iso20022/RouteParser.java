@@ -162,7 +162,7 @@ public record RouteParser(MessageElement header, MessageElement transaction, Str
     return own == null ? common : own;
   }
 
-  private Route.Side createSide(@Nullable MessageElement agent) {
+  Route.Side createSide(@Nullable MessageElement agent) {
     return new Route.Side(
         agent == null ? List.of() : List.of(parseAgent(agent)), Route.Side.NO_ACCOUNT);
   }

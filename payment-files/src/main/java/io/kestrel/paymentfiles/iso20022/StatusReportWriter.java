@@ -52,11 +52,22 @@ public final class StatusReportWriter {
   /** Writes the whole answer to an invalid message, whose ID or name may be empty. */
   public static void writeRejection(
       Writer output, String messageId, String messageName, List<String> errors) throws IOException {
+    writeGroupStatus(
+        output,
+        messageId,
+        messageName,
+        new TransactionStatus(TransactionStatus.State.REFUSED, "FF01", null, errors));
+  }
+
+  /** Writes the report of a message that has no transactions. */
+  public static void writeGroupStatus(
+      Writer output, String messageId, String messageName, TransactionStatus status)
+      throws IOException {
     new StatusReportWriter(
             output,
             createOriginalGroup(messageId, messageName)
-                .setGrpSts("RJCT")
-                .addStsRsnInf(createReason("FF01", errors)))
+                .setGrpSts(status.state().getCode())
+                .addStsRsnInf(createReason(status.reasonCode(), status.notes())))
         .endReport();
   }
 

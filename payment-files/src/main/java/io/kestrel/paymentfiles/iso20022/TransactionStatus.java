@@ -45,7 +45,10 @@ public record TransactionStatus(
     HELD("PDNG"),
     /** The original cannot be looked up, so an earlier message may have taken effect. */
     UNRESOLVED("PDNG"),
-    PENDING("PDNG");
+    PENDING("PDNG"),
+
+    /** A mailbox has stored a message that moves no money. */
+    STORED("ACTC");
 
     private final String code;
 
@@ -58,7 +61,7 @@ public record TransactionStatus(
     }
 
     public boolean isSuccess() {
-      return this == SETTLED || this == RELEASED;
+      return this == SETTLED || this == RELEASED || this == STORED;
     }
   }
 

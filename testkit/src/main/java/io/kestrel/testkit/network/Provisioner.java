@@ -30,6 +30,15 @@ public final class Provisioner {
 
   /** Signs the registry's commands, which must be the first of the network's scope. */
   public Provisioner(BankDirectory banks, SeededNetwork keys, CommandSigner signer) {
+    this(banks, keys, signer, List.of());
+  }
+
+  /** Does the same, with {@code furtherOperations} after the banks' admission. */
+  public Provisioner(
+      BankDirectory banks,
+      SeededNetwork keys,
+      CommandSigner signer,
+      List<Operation> furtherOperations) {
     this.banks = banks;
     List<Operation> operations = new ArrayList<>();
     operations.add(
@@ -53,6 +62,7 @@ public final class Provisioner {
                 banks.getCreditLimit(firstAccount)));
       }
     }
+    operations.addAll(furtherOperations);
     commands = signer.signCommands(Scope.NETWORK, operations);
   }
 

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 
 /**
  * The processes of {@code kestrel dev}. They are ordinary servers without emulation, and outlive
@@ -64,13 +65,25 @@ public final class Sandbox {
 
   /** Stops all processes and keeps their data. Returns how many replicas were running. */
   public int stop() throws IOException, InterruptedException {
-    stopServices(List.of(files.getDashboard(), files.getBootstrapProxy(List.of())));
+    stopServices(
+        Stream.concat(
+                Stream.of(files.getDashboard(), files.getBootstrapProxy(List.of())),
+                streamMailboxServices())
+            .toList());
     return stopServices(files.listReplicas());
   }
 
-  /** Stops the replicas in the directories {@code names}. Returns how many were running. */
+  private Stream<SandboxService> streamMailboxServices() {
+    return files.listMailboxes().stream().map(SandboxMailbox::getService);
+  }
+
+  /**
+   * Stops the replicas or mailboxes in the directories {@code names}. Returns how many were
+   * running.
+   */
   public int stopReplicas(List<String> names) throws IOException, InterruptedException {
-    List<SandboxService> replicas = files.listReplicas();
+    List<SandboxService> replicas =
+        Stream.concat(files.listReplicas().stream(), streamMailboxServices()).toList();
     List<String> knownNames = replicas.stream().map(SandboxService::getName).toList();
     if (!knownNames.containsAll(names)) {
       throw new InputException(
@@ -96,6 +109,7 @@ public final class Sandbox {
       throws IOException {
     List<SandboxService> services = new ArrayList<>(files.listReplicas());
     JavaLauncher launcher = new JavaLauncher(services.size());
+    streamMailboxServices().forEach(services::add);
     services.addFirst(files.getDashboard());
     services.addFirst(files.getBootstrapProxy(files.listAddedApiAddresses()));
     for (SandboxService service : services) {
@@ -156,6 +170,7 @@ public final class Sandbox {
   private boolean prepareNetwork() throws IOException, InterruptedException {
     Genesis genesis = GenesisFile.read(files.getGenesisFile());
     SeededNetwork keys = files.getKeys();
+    boolean isNew = !files.isProvisioned();
     List<String> regions = List.copyOf(files.getReplicaCounts().keySet());
     try (ClientPool clients =
         new ClientPool(
@@ -166,12 +181,20 @@ public final class Sandbox {
       for (String region : regions) {
         clients.awaitWritable(region);
       }
-      if (!files.isProvisioned()) {
-        new Provisioner(files.getBanks(), keys, keys.createCommandSigner(genesis))
+      if (isNew) {
+        new Provisioner(
+                files.getBanks(),
+                keys,
+                keys.createCommandSigner(genesis),
+                files.listContactOperations(genesis))
             .provisionAllAccounts(clients, regions);
         files.markProvisioned();
       }
     }
+    // The operators may have removed one, so only a new sandbox must wait for all.
+    Polling.waitUntil(
+        () -> files.listMailboxes().stream().allMatch(SandboxMailbox::isReady),
+        isNew ? START_TIMEOUT : STOP_TIMEOUT);
     return true;
   }
 }

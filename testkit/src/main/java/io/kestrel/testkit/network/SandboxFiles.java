@@ -1,11 +1,15 @@
 package io.kestrel.testkit.network;
 
+import io.kestrel.client.message.DecryptionKeys;
 import io.kestrel.consensus.AgreementEngines;
+import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.KeyFiles;
 import io.kestrel.protocol.crypto.PrivateKey;
+import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.genesis.BootstrapList;
+import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.server.config.MemberFile;
@@ -29,6 +33,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -107,6 +112,17 @@ public final class SandboxFiles {
     }
     files.writeBootstrapList(ports);
     files.writeClients();
+    for (String region : replicaCounts.keySet()) {
+      SandboxMailbox.create(files.directory, region, files.keys.getMailboxKey(region), ports);
+    }
+    for (int bankId = 1; bankId <= files.getBanks().getBankCount(); bankId++) {
+      files
+          .createContacts(plan.getGenesis())
+          .writeDecryptionKey(
+              bankId,
+              DecryptionKeys.createForProfile(
+                  files.getProfileFile(files.getBanks().getBankName(bankId))));
+    }
     files.writeDescription(seed);
     return files;
   }
@@ -209,6 +225,33 @@ public final class SandboxFiles {
                       List.of("server", "--config", replica.getConfigurationFile().toString())))
           .toList();
     }
+  }
+
+  List<SandboxMailbox> listMailboxes() {
+    return replicaCounts.keySet().stream()
+        .flatMap(region -> SandboxMailbox.find(directory, region).stream())
+        .toList();
+  }
+
+  /** Returns the operations that list the mailboxes and the sample banks' encryption keys. */
+  List<Operation> listContactOperations(Genesis genesis) {
+    SampleContacts contacts = createContacts(genesis);
+    List<Operation> operations = new ArrayList<>();
+    for (SandboxMailbox mailbox : listMailboxes()) {
+      operations.add(
+          contacts.createMailbox(
+              genesis.findClusterId(mailbox.region()), mailbox.region(), mailbox.address()));
+    }
+    if (!operations.isEmpty()) {
+      IntStream.rangeClosed(1, getBanks().getBankCount())
+          .mapToObj(contacts::createEncryptionKey)
+          .forEach(operations::add);
+    }
+    return operations;
+  }
+
+  private SampleContacts createContacts(Genesis genesis) {
+    return new SampleContacts(keys, new SigningContext(Ed25519.INSTANCE, genesis.getNetworkId()));
   }
 
   boolean isProvisioned() {

@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * A background process of a {@link Sandbox}: a replica, the dashboard or the bootstrap proxy. It
- * carries its directory on its command line, so no file of process IDs can go stale.
+ * A background process of a {@link Sandbox}: a replica, a mailbox, the dashboard or the bootstrap
+ * proxy. It carries its directory on its command line, so no file of process IDs can go stale.
  *
  * @param arguments those of the {@code kestrel} command
  */

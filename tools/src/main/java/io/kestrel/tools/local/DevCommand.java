@@ -174,7 +174,8 @@ public final class DevCommand {
         names = "--replica",
         paramLabel = "NAME",
         split = ",",
-        description = "Stop only these replicas. 'kestrel dev up' starts them again.")
+        description =
+            "Stop only these replicas, or mailbox-REGION. 'kestrel dev up' starts them again.")
     private List<String> replicaNames = new ArrayList<>();
 
     @Override
