@@ -25,6 +25,7 @@
     <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>com.h2database</groupId>
@@ -35,6 +36,11 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-jdk14</artifactId>
       <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.kestrel</groupId>
+      <artifactId>kestrel-testkit</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

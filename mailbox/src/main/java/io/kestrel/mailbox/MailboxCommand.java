@@ -21,6 +21,7 @@ import io.kestrel.support.ListenAddress;
 import io.kestrel.support.PageServer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -117,7 +118,7 @@ public final class MailboxCommand implements Callable<Integer> {
 
   private MailboxServer.Settings createSettings(ClientProfile profile) throws IOException {
     // The URL is not quoted, since it may contain a password.
-    if (databaseUrl != null && org.postgresql.Driver.parseURL(databaseUrl, null) == null) {
+    if (databaseUrl != null && !isPostgresUrl(databaseUrl)) {
       throw new InputException("--database-url is malformed, expected jdbc:postgresql://HOST/NAME");
     }
     if (!retention.isPositive() || dailyQuotaMib < 1 || dailyQuotaMib > MAX_QUOTA_MIB) {
@@ -131,6 +132,14 @@ public final class MailboxCommand implements Callable<Integer> {
         Path.of(profile.file() + ".data"),
         retention,
         dailyQuotaMib << 20);
+  }
+
+  private static boolean isPostgresUrl(String url) {
+    try {
+      return url.startsWith("jdbc:postgresql:") && DriverManager.getDriver(url).acceptsURL(url);
+    } catch (SQLException _) {
+      return false;
+    }
   }
 
   private @Nullable PageServer startPageServer(MailboxServer server) throws IOException {

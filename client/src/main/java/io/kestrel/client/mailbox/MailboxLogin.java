@@ -1,9 +1,11 @@
 package io.kestrel.client.mailbox;
 
 import io.grpc.Metadata;
+import io.kestrel.client.BankSigner;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.Signature;
 import java.time.Duration;
@@ -46,6 +48,15 @@ public record MailboxLogin(
         keyId,
         unsigned.issuedMillis,
         signer.apply(unsigned.createSignedMessage(mailboxKey)));
+  }
+
+  public static MailboxLogin create(BankSigner signer, PublicKey mailboxKey) {
+    return create(
+        /* isMailbox= */ false,
+        signer.getBankId(),
+        signer.getKeyId(),
+        mailboxKey,
+        message -> signer.signMessage(Domain.MAILBOX_LOGIN, message));
   }
 
   public static MailboxLogin decode(ByteReader reader) {

@@ -22,7 +22,6 @@ import io.kestrel.protocol.api.MessageAddress;
 import io.kestrel.protocol.api.SealedMessage;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.PrivateKey;
-import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.directory.BankContact;
 import io.kestrel.protocol.directory.DirectoryEntry;
@@ -64,17 +63,9 @@ public final class Messenger implements AutoCloseable {
   public Messenger(BankClient bank) {
     this.bank = bank;
     this.contacts = new ContactCache(bank);
-    this.connections = new MailboxConnections(bank.getSigner().getSigning(), this::createLogin);
-  }
-
-  private MailboxLogin createLogin(PublicKey mailboxKey) {
-    BankSigner signer = bank.getSigner();
-    return MailboxLogin.create(
-        /* isMailbox= */ false,
-        signer.getBankId(),
-        signer.getKeyId(),
-        mailboxKey,
-        message -> signer.signMessage(Domain.MAILBOX_LOGIN, message));
+    this.connections =
+        new MailboxConnections(
+            bank.getSigner().getSigning(), key -> MailboxLogin.create(bank.getSigner(), key));
   }
 
   /** Returns the contacts, which are refreshed every 2 seconds. Only the first call waits. */
