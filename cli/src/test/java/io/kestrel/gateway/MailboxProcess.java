@@ -61,8 +61,9 @@ final class MailboxProcess implements AutoCloseable {
   void waitUntilReady() throws IOException, InterruptedException {
     boolean isReady =
         Polling.waitUntil(
-            () -> readMetrics().contains("kestrel_mailbox_ready 1"), Duration.ofMinutes(2));
-    assertThat(isReady).as(Files.readString(logFile)).isTrue();
+            () -> !process.isAlive() || readMetrics().contains("kestrel_mailbox_ready 1"),
+            Duration.ofMinutes(2));
+    assertThat(isReady && process.isAlive()).as(Files.readString(logFile)).isTrue();
   }
 
   /** Returns "" while the process does not listen. */

@@ -3,6 +3,7 @@ package io.kestrel.mailbox;
 import com.google.protobuf.UnsafeByteOperations;
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
+import com.zaxxer.hikari.pool.HikariPool;
 import io.kestrel.protocol.api.MessageAddress;
 import io.kestrel.protocol.api.SealedMessage;
 import io.kestrel.protocol.codec.ByteReader;
@@ -47,7 +48,8 @@ final class MessageStore implements AutoCloseable {
 
   private static final int SCHEMA_LOCK_ID = 0x6b6d6278;
   private static final int MAX_CONNECTION_COUNT = 16;
-  private static final long CONNECTION_TIMEOUT_MILLIS = 2_000;
+  private static final long CONNECTION_TIMEOUT_MILLIS = 4_000;
+  private static final long START_TIMEOUT_MILLIS = 15_000;
   private static final String SELECT_ROWS =
       "SELECT address_hash, row_id, sender, recipient, message_key, is_pending, envelope FROM"
           + " mailbox_messages WHERE ";
@@ -59,10 +61,14 @@ final class MessageStore implements AutoCloseable {
     configuration.setMaximumPoolSize(MAX_CONNECTION_COUNT);
     configuration.setMinimumIdle(2);
     configuration.setConnectionTimeout(CONNECTION_TIMEOUT_MILLIS);
-    configuration.setValidationTimeout(CONNECTION_TIMEOUT_MILLIS / 2);
-    configuration.setInitializationFailTimeout(-1);
+    configuration.setValidationTimeout(CONNECTION_TIMEOUT_MILLIS / 4);
+    configuration.setInitializationFailTimeout(START_TIMEOUT_MILLIS);
     this.isEmbedded = isEmbedded;
-    pool = new HikariDataSource(configuration);
+    try {
+      pool = new HikariDataSource(configuration);
+    } catch (HikariPool.PoolInitializationException exception) {
+      throw new SQLException(exception.getCause());
+    }
     try {
       createTables();
     } catch (SQLException exception) {
@@ -74,11 +80,11 @@ final class MessageStore implements AutoCloseable {
   static MessageStore openEmbedded(Path directory) throws IOException, SQLException {
     Files.createDirectories(directory, PrivateFiles.DIRECTORY_PERMISSIONS);
     HikariConfig configuration = new HikariConfig();
-    // Every commit is flushed, so the file can reuse its space at once.
+
     configuration.setJdbcUrl(
         "jdbc:h2:"
             + directory.toAbsolutePath().resolve("messages")
-            + ";MODE=PostgreSQL;DB_CLOSE_ON_EXIT=FALSE;MAX_LENGTH_INPLACE_LOB=4096");
+            + ";MODE=PostgreSQL;DB_CLOSE_ON_EXIT=FALSE");
     return new MessageStore(configuration, /* isEmbedded= */ true);
   }
 
@@ -129,7 +135,7 @@ final class MessageStore implements AutoCloseable {
               + (isEmbedded
                   ? ""
                   : "WITH (toast_tuple_target = 8160); ALTER TABLE mailbox_messages ALTER envelope"
-                        + " SET STORAGE EXTERNAL"));
+                      + " SET STORAGE EXTERNAL"));
       statement.execute(
           "CREATE INDEX IF NOT EXISTS mailbox_ages ON mailbox_messages (recipient, stored_millis)");
       statement.execute(
