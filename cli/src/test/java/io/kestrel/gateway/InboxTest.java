@@ -145,7 +145,7 @@ class InboxTest {
 
   @BeforeEach
   void skipEarlierItems() throws IOException {
-    startPosition = payer.sendGet("/v1/checkpoint").getJson().path("size").longValue();
+    startPosition = payer.sendGet("/v1/checkpoint").getJson().path("ledger_size").longValue();
     assertThat(startPosition).isPositive();
   }
 

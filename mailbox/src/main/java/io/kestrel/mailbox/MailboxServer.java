@@ -200,8 +200,7 @@ public final class MailboxServer implements AutoCloseable {
       case "/metrics" ->
           new PageServer.Page(
               HTTP_OK, MetricsPage.CONTENT_TYPE, metrics.formatText(findUnreadyReason() == null));
-      default ->
-          PageServer.Page.createText(HTTP_NOT_FOUND, "expected /livez, /readyz or /metrics");
+      default -> PageServer.Page.createText(HTTP_NOT_FOUND, "expected /livez, /readyz or /metrics");
     };
   }
 
