@@ -134,6 +134,7 @@ class MemoryLimitsTest {
         + LOCAL_PEER_COUNT * readLimit("consensus.FutureMessageBuffer.MAX_BYTES_PER_SENDER")
         + 2 * readScaledLimit("core.replica.PeerMessageRelay.MAX_EXECUTION_QUEUE_BYTES")
         + 2 * readScaledLimit("core.replica.PeerMessageRelay.MAX_API_QUEUE_BYTES")
+        + readScaledLimit("core.pool.BundleStore.MAX_MEMORY_BYTES")
         + REGION_COUNT * chainBytes
         + (readLimit("core.execution.sync.SyncServer.MAX_PENDING_COUNT") + reservedCount)
             * readLimit("core.execution.sync.SyncServer.MAX_ENTRIES_BYTES")

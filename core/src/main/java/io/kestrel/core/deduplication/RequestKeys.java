@@ -46,19 +46,6 @@ public final class RequestKeys {
     return keys;
   }
 
-  public static List<TransferKey> listMarkedKeys(MarkedRequest marked) {
-    Request request = marked.request();
-    List<TransferKey> keys = new ArrayList<>();
-    for (int index = 0; index < request.getTransferCount(); index++) {
-      for (int keyIndex = 0; keyIndex < request.getKeyCount(index); keyIndex++) {
-        if (marked.isKeyRecorded(index, keyIndex)) {
-          keys.add(request.getTransferKey(index, keyIndex));
-        }
-      }
-    }
-    return keys;
-  }
-
   /**
    * Returns the further links of each new UETR whose alternate ID may have a first one.
    *

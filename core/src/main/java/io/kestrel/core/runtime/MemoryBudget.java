@@ -11,7 +11,7 @@ public record MemoryBudget(long maxHeapBytes) {
   private static final long FIXED_BYTES = 1_696L << 20;
 
   /** The sum of the scalable limits at their full size. */
-  private static final long MAX_SCALABLE_BYTES = 752L << 20;
+  private static final long MAX_SCALABLE_BYTES = 800L << 20;
 
   /** With less, a replica could not keep a session for each of 5,000 banks. */
   private static final long MIN_SCALABLE_BYTES = MAX_SCALABLE_BYTES / 4;

@@ -16,10 +16,6 @@ import org.jspecify.annotations.Nullable;
  * @param leaderTimeoutNanos the first timeout for a leader's next batch; it grows on failure
  * @param orderingTimeoutNanos how long a batch may stay unordered before this replica complains
  * @param backfillBytesPerSecond the most history that this replica fetches, and the most it serves
- * @param everyVoterChecks whether to check every bank signature instead of relying on f + 1
- *     attestations. It saves a message delay per batch, and is off because it doubles a large
- *     cluster's signature work. Turn it on in all replicas of a cluster that has cores to spare and
- *     slow links; see journal/bank-signature-checks.md.
  * @param wideAreaPayloads each constant says what it gains and when to choose it
  */
 public record ReplicaSettings(
@@ -32,7 +28,6 @@ public record ReplicaSettings(
     long leaderTimeoutNanos,
     long orderingTimeoutNanos,
     long backfillBytesPerSecond,
-    boolean everyVoterChecks,
     ShareMechanism shareMechanism,
     WideAreaPayloads wideAreaPayloads) {
   public static ReplicaSettings createDefault(int clusterId, List<String> seedAddresses) {
@@ -46,7 +41,6 @@ public record ReplicaSettings(
         TimeUnit.MILLISECONDS.toNanos(750),
         TimeUnit.MILLISECONDS.toNanos(1400),
         400_000_000,
-        false,
         ShareMechanism.CREDITS,
         WideAreaPayloads.ONE_COPY);
   }

@@ -7,6 +7,8 @@ import java.util.Locale;
 public enum TimedStep {
   /** From a client's request to its batch's certificate, at the replica that received it. */
   CERTIFICATION,
+  /** From sending a bundle to its f + 1 attestations, at its receiver. */
+  ATTESTATION,
   /** From a request's arrival to its proposal, at the leader. */
   BATCH_WAIT,
   /** From the arrival of a remote batch to the urgent proposal that imports it, at the leader. */

@@ -16,6 +16,8 @@ public enum Topic {
   /** The handshakes of datagram sessions, which the transport itself consumes. */
   TRANSPORT(false),
   COMPACT_PROPOSALS(false),
+  BUNDLE_ATTESTATIONS(false),
+  BUNDLE_PROOFS(false),
   HEALTH(false),
   READ_BARRIERS(false),
   CLOCK_READINGS(false),

@@ -8,8 +8,10 @@ import java.util.function.Supplier;
 public interface Workers {
   /** The thread pools. Work in one never queues behind work in another. */
   enum Pool {
-    /** Checks that a vote waits for: bank signatures and ID look-ups. */
+    /** Bank signatures, with the look-ups of their IDs. */
     VERIFICATION,
+    /** The ID look-ups of requests that other voters verify. */
+    LOOKUPS,
     /** Large certificates of other clusters. */
     CERTIFICATES,
 

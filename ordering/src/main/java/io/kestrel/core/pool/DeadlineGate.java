@@ -54,7 +54,8 @@ final class DeadlineGate {
 
   private final ViewHolder views;
   private final MajorityClock clock;
-  private final RequestRouter router;
+  private final BundleContext context;
+  private final BundleSender sender;
   private final Scheduler scheduler;
 
   /**
@@ -72,13 +73,14 @@ final class DeadlineGate {
       ChainStore chains,
       ViewHolder views,
       MajorityClock clock,
-      RequestRouter router,
-      Scheduler scheduler) {
+      BundleContext context,
+      BundleSender sender) {
     this.chains = chains;
     this.views = views;
     this.clock = clock;
-    this.router = router;
-    this.scheduler = scheduler;
+    this.context = context;
+    this.sender = sender;
+    this.scheduler = context.environment().scheduler();
   }
 
   void onLeaderChanged() {
@@ -129,7 +131,7 @@ final class DeadlineGate {
   }
 
   private boolean isProposalDue(Check check, PendingRequest pending) {
-    long startNanos = Math.max(pending.arrivalNanos, leaderChangeNanos);
+    long startNanos = Math.max(pending.dueNanos, leaderChangeNanos);
     return check.isReleased(
         pending.getDeadlines(),
         Math.max(startNanos, getAnnouncementNanos(pending.request, startNanos)));
@@ -147,7 +149,7 @@ final class DeadlineGate {
     }
     if (!isAnnounced && check.isBounded()) {
       pending.announcementNanos = check.nowNanos;
-      router.broadcastRequests(List.of(pending));
+      sender.announceRequest(pending.request);
     }
     return false;
   }
@@ -228,7 +230,7 @@ final class DeadlineGate {
       return clock.findImportedHeight(views.getLedger().getTopology()) < minImportedHeight
           ? MajorityClock.UNBOUNDED
           : timeMillis
-              + TimeUnit.NANOSECONDS.toMillis(role.marginNanos + router.getWaitToleranceNanos());
+              + TimeUnit.NANOSECONDS.toMillis(role.marginNanos + context.getWaitToleranceNanos());
     }
   }
 }

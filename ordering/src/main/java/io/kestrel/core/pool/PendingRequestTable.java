@@ -11,13 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The pool's requests in arrival order, with the totals that its limits are stated in. */
 final class PendingRequestTable {
-  /**
-   * Limits what peers send. They have admitted it, so it must exceed any correct peer's {@link
-   * AdmissionWindow}.
-   */
+  /** Limits what followers forward to this replica as their leader. */
   final RequestQuota poolQuota = new RequestQuota(4);
 
-  /** Limits what clients send. It also counts the requests that wait for admission. */
+  /** Limits what clients send. */
   final RequestQuota clientQuota = new RequestQuota(16);
 
   private final Map<Request, PendingRequest> requests = new LinkedHashMap<>();
@@ -30,9 +27,9 @@ final class PendingRequestTable {
     return requests.values();
   }
 
-  void add(PendingRequest pending, FairQuota.Owner owner) {
+  void add(PendingRequest pending) {
     requests.put(pending.request, pending);
-    setOwner(pending, owner);
+    pending.pooled = true;
   }
 
   void changeOwner(PendingRequest pending, FairQuota.Owner owner) {
@@ -45,6 +42,7 @@ final class PendingRequestTable {
   @Nullable PendingRequest remove(Request request) {
     PendingRequest pending = requests.isEmpty() ? null : requests.remove(request);
     if (pending != null) {
+      pending.pooled = false;
       setOwner(pending, null);
     }
     return pending;
@@ -55,20 +53,25 @@ final class PendingRequestTable {
       PendingRequest pending = iterator.next();
       if (isObsolete.test(pending)) {
         iterator.remove();
+        pending.pooled = false;
         setOwner(pending, null);
       }
     }
   }
 
   private void setOwner(PendingRequest pending, FairQuota.@Nullable Owner owner) {
+    if (pending.owner == null && owner == null) {
+      return;
+    }
+    RequestQuota.Usage usage = RequestQuota.Usage.measure(pending.request);
     if (pending.owner != null) {
-      poolQuota.removeUsage(pending.owner, pending.usage);
-      clientQuota.removeUsage(pending.owner, pending.usage);
+      poolQuota.removeUsage(pending.owner, usage);
+      clientQuota.removeUsage(pending.owner, usage);
     }
     pending.owner = owner;
     if (owner != null) {
-      poolQuota.addUsage(owner, pending.usage);
-      clientQuota.addUsage(owner, pending.usage);
+      poolQuota.addUsage(owner, usage);
+      clientQuota.addUsage(owner, usage);
     }
   }
 }

@@ -22,7 +22,6 @@ final class PoolCapacity {
 
   boolean admitsFromPeer(FairQuota.PeerOwner peer, Request request) {
     return !isOverloaded(table.poolQuota)
-        && CheckCost.countReturns(request) <= CheckCost.MAX_RETURN_COUNT
         && !table.poolQuota.isExhaustedBy(peer)
         && !table.poolQuota.isExhaustedBy(FairQuota.BankOwner.create(request));
   }

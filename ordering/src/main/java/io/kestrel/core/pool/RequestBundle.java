@@ -1,25 +1,29 @@
 package io.kestrel.core.pool;
 
-import io.kestrel.core.runtime.Topic;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.crypto.Domain;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.transfer.Request;
 import java.util.List;
 
 /**
- * The message of {@link Topic#REQUESTS}.
+ * The message of {@link Topic#REQUESTS}: requests that their sender has found valid and new.
  *
- * @param checked whether the sender has found the requests valid and new
- * @param spread whether every voter receives the bundle, ahead of a proposal that names its digests
+ * @param verify whether the sender names this voter as a verifier
+ * @param spread whether every voter receives the bundle. Otherwise it is a small one for the
+ *     leader, which verifies it and then acts as the receiver of its requests.
  */
-public record RequestBundle(List<Request> requests, boolean checked, boolean spread)
+public record RequestBundle(List<Request> requests, boolean verify, boolean spread)
     implements Encodable {
   public static final int VERSION = 3;
 
-  public RequestBundle(List<Request> requests, boolean checked) {
-    this(requests, checked, /* spread= */ false);
+  private static final int FLAG_BYTES = 2;
+
+  public RequestBundle(List<Request> requests, boolean verify) {
+    this(requests, verify, /* spread= */ false);
   }
 
   public static RequestBundle decode(ByteReader reader) {
@@ -30,8 +34,13 @@ public record RequestBundle(List<Request> requests, boolean checked, boolean spr
         reader.readBoolean());
   }
 
+  /** Returns the digest of an encoded bundle, which depends on its requests alone. */
+  public static Hash computeDigest(byte[] message) {
+    return Hash.compute(Domain.REQUEST_BUNDLE, message, 0, message.length - FLAG_BYTES);
+  }
+
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeByte(VERSION).writeList(requests).writeBoolean(checked).writeBoolean(spread);
+    writer.writeByte(VERSION).writeList(requests).writeBoolean(verify).writeBoolean(spread);
   }
 }

@@ -20,7 +20,7 @@ import io.kestrel.core.stage.CutResult;
 import io.kestrel.core.stage.Refusal;
 import io.kestrel.core.stage.RefusalCode;
 import io.kestrel.core.store.TransferIdIndex;
-import io.kestrel.core.verification.RelayBudgets;
+import io.kestrel.core.verification.CheckCost;
 import io.kestrel.core.verification.RequestCheck;
 import io.kestrel.core.verification.RequestChecker;
 import io.kestrel.protocol.batch.BatchHeader;
@@ -28,6 +28,7 @@ import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
@@ -38,9 +39,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -49,7 +52,8 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The requests that wait for a batch, each with its verified signature and its duplicate marks.
+ * The requests that wait for a batch, each with the state of its checks. Every voter looks up the
+ * IDs of every request, and {@link BundleExchange} divides the signatures among the voters.
  *
  * <p>An ID is a duplicate if the index held it when the request arrived, or if {@link
  * RecentTransferIds} holds it now. Together the two cover the whole own chain, whenever the
@@ -59,55 +63,55 @@ public final class RequestPool implements ChainListener {
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long PURGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final long RETURN_CHECK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final int LARGE_BATCH_REQUEST_COUNT = 8;
 
-  private final PublicKey identityKey;
+  /** How long a voter keeps a bundle's request that nothing has proved or proposed. */
+  private static final long MAX_HELD_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final ChainStore chains;
   private final ViewHolder views;
   private final AdmissionPolicy admission;
   private final WriteAvailability availability;
-  private final RequestRouter router;
+  private final BundleContext context;
+  private final BundleExchange bundles;
   private final Scheduler scheduler;
   private final Diagnostics diagnostics;
   private final RequestChecker<PendingRequest> checker;
-  private final DeferredChecks deferredChecks;
+
   private final RecentTransferIds recentIds;
-  private final RelayBudgets relayBudgets;
+  private final WastedCheckBudgets wastedChecks;
   private final PendingRequestTable table = new PendingRequestTable();
-  private final OverdueRequests overdueRequests;
+
   private final BankThrottle throttle;
   private final PoolCapacity capacity;
-  private final AdmissionControl admissionControl;
+
   private final DeadlineGate deadlineGate;
   private final ReadBudget readBudget;
   private final MajorityClock majorityClock;
+  private final Set<Bundle> selectedBundles = new LinkedHashSet<>();
   private Runnable changeListener = () -> {};
   private long nextPurgeNanos = Long.MIN_VALUE;
 
   public RequestPool(
-      PublicKey identityKey,
       RequestChecker<PendingRequest> checker,
       ChainStore chains,
       ViewHolder views,
       AdmissionPolicy admission,
       WriteAvailability availability,
-      RequestRouter router,
+      BundleContext context,
       MajorityClock majorityClock,
       LongSupplier pacingDelayNanos,
-      ReplicaSettings settings,
-      Environment environment) {
-    this.identityKey = identityKey;
+      ReplicaSettings settings) {
+    Environment environment = context.environment();
     this.chains = chains;
     this.views = views;
     this.admission = admission;
     this.availability = availability;
-    this.router = router;
+    this.context = context;
     this.scheduler = environment.scheduler();
     this.diagnostics = environment.diagnostics();
     this.checker = checker;
     this.recentIds = new RecentTransferIds(environment.random().nextLong());
-    this.deferredChecks = new DeferredChecks(checker, scheduler);
-    this.relayBudgets = new RelayBudgets(scheduler);
+    this.wastedChecks = new WastedCheckBudgets(scheduler);
     this.throttle =
         new BankThrottle(
             new OrderingWindow(
@@ -115,18 +119,9 @@ public final class RequestPool implements ChainListener {
                 pacingDelayNanos,
                 scheduler.getMonotonicNanos()),
             scheduler);
-    this.overdueRequests = new OverdueRequests(table, router, throttle, this::isAwaitingBatch);
     this.capacity = new PoolCapacity(table, recentIds);
-    this.admissionControl =
-        new AdmissionControl(
-            new AdmissionWindow<>(
-                () ->
-                    router.getBaseDelays(
-                        availability.getExtraDelayNanos() - pacingDelayNanos.getAsLong())),
-            table.clientQuota,
-            this::addFromClient,
-            environment);
-    this.deadlineGate = new DeadlineGate(chains, views, majorityClock, router, scheduler);
+    this.bundles = new BundleExchange(context, chains, checker, new BundleHost());
+    this.deadlineGate = new DeadlineGate(chains, views, majorityClock, context, bundles.sender);
     this.majorityClock = majorityClock;
     this.readBudget = new ReadBudget(views, availability::needsQueryingVoter, scheduler);
     checker.addListener(this::onChecked);
@@ -135,10 +130,10 @@ public final class RequestPool implements ChainListener {
   /** Returns the length of each of the pool's queues, by name. */
   public Map<String, Long> measureQueueDepths() {
     return Map.of(
-        "admission_requests",
-        (long) admissionControl.getQueueSize(),
+        "bundle_bytes",
+        (long) bundles.store.getMemoryBytes(),
         "pool_requests",
-        (long) table.poolQuota.signatures.getTotalUsage(),
+        (long) table.getAll().size(),
         "pool_transfers",
         (long) table.poolQuota.transfers.getTotalUsage(),
         "signature_checks",
@@ -154,135 +149,135 @@ public final class RequestPool implements ChainListener {
 
   /** Takes a request from a client. */
   public void submit(Request request, SubmissionListener listener) {
-    if (admissionControl.hasCapacity() || table.find(request) != null) {
-      admissionControl.admitRequest(request, listener);
-    } else if (!tryRefuse(request, listener)) {
-      admissionControl.enqueueOrRefuse(request, listener);
-    }
-  }
-
-  private boolean tryRefuse(Request request, SubmissionListener listener) {
     Refusal refusal = findRefusal(request);
     if (refusal != null) {
       listener.onRefused(refusal);
-    }
-    return refusal != null;
-  }
-
-  /** Returns the new entry, or null if the request is refused or was in the pool. */
-  private @Nullable PendingRequest addFromClient(Request request, SubmissionListener listener) {
-    if (tryRefuse(request, listener)) {
-      return null;
+      return;
     }
     PendingRequest pending = table.find(request);
-    boolean isNew = pending == null;
     if (pending == null) {
-      pending = Objects.requireNonNull(addRequest(request, identityKey, Origin.CLIENT));
-      boolean deferred = router.isFollowing() && deferredChecks.tryDefer(pending);
-      if (deferred) {
-        router.forwardUnchecked(pending);
-      }
-      if (!deferred || router.isCheckingAhead()) {
-        checker.startCheck(pending, /* fromLeader= */ false);
-      }
+      pending = Objects.requireNonNull(addRequest(request.trimBuffer(), null));
     } else {
       pending.hasLateListener = true;
     }
-    pending.relay = null;
+    pending.payer = null;
     pending.advanceOrigin(Origin.CLIENT);
+    table.changeOwner(pending, FairQuota.BankOwner.create(request));
     pending.listeners.add(listener);
+    checker.verifySignatures(pending, context.getIdentityKey());
     if (pending.isComplete()) {
       onChecked(List.of(pending));
     }
-    return isNew ? pending : null;
   }
 
-  /** Takes requests from a replica of this cluster. */
-  public void onMessage(PublicKey sender, byte[] message) {
+  /** Takes a message of {@link Topic#REQUESTS} from a replica of this cluster. */
+  public void onBundle(PublicKey sender, byte[] message) {
     RequestBundle bundle = ByteReader.decode(message, RequestBundle::decode);
-    if (sender.equals(router.findLeader())) {
+    if (sender.equals(context.findLeader())) {
       bundle.requests().forEach(deadlineGate::recordAnnouncement);
     }
-    boolean prefetching = bundle.spread() && router.isFollowing();
-    if (prefetching && !router.isCheckingAhead()) {
-      return;
-    }
-    RelayBudgets.Relay relay = new RelayBudgets.Relay(sender, bundle.checked());
-    if (relayBudgets.isExhausted(relay)) {
-      diagnostics.countEvent("peer_bundle_over_budget");
-      return;
-    }
     FairQuota.PeerOwner peer = new FairQuota.PeerOwner(sender);
-    PublicKey leader = router.findLeader();
-    boolean fromLeader = sender.equals(leader);
-    for (Request request : bundle.requests()) {
-      if (request.getHeader().expiryMillis() < chains.getChainTimeMillis()) {
-        // The look-up of a replayed old request would use the reads of its bank.
-        continue;
-      }
-      PendingRequest pending = null;
-      if (capacity.admitsFromPeer(peer, request)) {
-        pending =
-            findOrAddFromPeer(request, sender, prefetching ? Origin.PREFETCH : Origin.PEER, relay);
-      } else {
-        diagnostics.countEvent("peer_request_dropped");
-      }
-      if (pending != null && (fromLeader || (bundle.spread() && !prefetching))) {
-        pending.setInformedLeader(leader);
-      }
-      if (pending != null) {
-        deferredChecks.startCheck(pending, fromLeader);
-      }
+    boolean isOverBudget = wastedChecks.isExhausted(peer);
+    if (bundle.spread()) {
+      bundles.onBundle(sender, bundle, RequestBundle.computeDigest(message), isOverBudget);
+    } else if (isOverBudget) {
+      diagnostics.countEvent("peer_bundle_over_budget");
+    } else {
+      bundle.requests().forEach(request -> addForwarded(request, peer));
     }
+  }
+
+  /** Takes a message of {@link Topic#BUNDLE_ATTESTATIONS} from a replica of this cluster. */
+  public void onAttestation(PublicKey sender, byte[] message) {
+    bundles.onAttestation(sender, message);
+  }
+
+  /** Takes a message of {@link Topic#BUNDLE_PROOFS} from a replica of this cluster. */
+  public void onProof(PublicKey sender, byte[] message) {
+    bundles.proofs.onMessage(sender, message);
+  }
+
+  private void addForwarded(Request request, FairQuota.PeerOwner peer) {
+    if (!capacity.admitsFromPeer(peer, request)) {
+      diagnostics.countEvent("peer_request_dropped");
+      return;
+    }
+    // The quotas count the request, so it must not retain the rest of the peer's message.
+    PendingRequest pending = findOrAddFromPeer(request.trimBuffer(), peer);
+    if (pending == null) {
+      return;
+    }
+    pending.advanceOrigin(Origin.FORWARDED);
+    if (pending.owner == null) {
+      table.changeOwner(pending, peer);
+    }
+    checker.verifySignatures(pending, peer.identityKey());
+    if (pending.isComplete()) {
+      onChecked(List.of(pending));
+    }
+  }
+
+  private @Nullable PendingRequest findOrAddFromPeer(
+      Request request, FairQuota.@Nullable PeerOwner payer) {
+    PendingRequest pending = table.find(request);
+    // The look-up of a replayed old request would use the reads of its bank.
+    return pending != null
+            || request.getHeader().expiryMillis() < chains.getChainTimeMillis()
+            || CheckCost.countReturns(request) > CheckCost.MAX_RETURN_COUNT
+        ? pending
+        : addRequest(request, payer);
   }
 
   /**
    * Returns the pool's entry for a request in a proposal, adding it beyond the pool's limits if
    * need be. Returns null while this replica does not know the bank's key as one of this cluster.
    */
-  public @Nullable PendingRequest findOrAdd(Request request, PublicKey leader) {
-    PendingRequest pending = findOrAddFromPeer(request, leader, Origin.PEER, null);
-    if (pending != null) {
-      pending.relay = null;
-      deferredChecks.startCheck(pending, /* forLeader= */ true);
-    }
-    return pending;
-  }
-
-  private @Nullable PendingRequest findOrAddFromPeer(
-      Request request, PublicKey peer, Origin origin, RelayBudgets.@Nullable Relay relay) {
+  public @Nullable PendingRequest findOrAdd(Request request) {
     PendingRequest pending = table.find(request);
-    if (pending != null) {
-      pending.advanceOrigin(origin);
-      return pending;
+    if (pending == null) {
+      pending = addRequest(request.trimBuffer(), null);
     }
-    pending = addRequest(request, peer, origin);
     if (pending != null) {
-      pending.relay = relay;
+      pending.payer = null;
     }
     return pending;
   }
 
-  private @Nullable PendingRequest addRequest(Request request, PublicKey sender, Origin origin) {
+  /** Starts what a vote still needs: the look-up, and the signatures unless they are known. */
+  public void startProposedCheck(PendingRequest pending) {
+    if (pending.isSigned()) {
+      checker.lookUpIds(pending);
+    } else {
+      checker.verifySignatures(pending, /* receiver= */ null);
+    }
+  }
+
+  /** See {@link ProofExchange#createProposalCheck}. */
+  public BooleanSupplier createProofCheck(PublicKey leader, Hash headerHash) {
+    return bundles.proofs.createProposalCheck(leader, headerHash);
+  }
+
+  /** Sends the voters the attestations of the last {@link #selectRequests}, ahead of its batch. */
+  public void sendProposalProof(Hash headerHash) {
+    bundles.proofs.sendProposalProof(headerHash, selectedBundles);
+    selectedBundles.clear();
+  }
+
+  private @Nullable PendingRequest addRequest(
+      Request request, FairQuota.@Nullable PeerOwner payer) {
     PublicKey bankKey = admission.findSigningKey(request.getHeader());
     if (bankKey == null) {
       return null;
     }
-    // The quotas count the request, so it must not retain the rest of a peer's message.
     PendingRequest pending =
         new PendingRequest(
-            request.trimBuffer(),
+            request,
             bankKey,
-            sender,
-            origin,
             scheduler.getMonotonicNanos(),
             views.getExecutedHeight(chains.getOwnClusterId()),
             views.getView().isIndexComplete(request.getHeader().bankId()));
-    table.add(
-        pending,
-        origin == Origin.CLIENT
-            ? FairQuota.BankOwner.create(request)
-            : new FairQuota.PeerOwner(sender));
+    pending.payer = payer;
+    table.add(pending);
     return pending;
   }
 
@@ -328,6 +323,7 @@ public final class RequestPool implements ChainListener {
   /** Records that this replica is about to vote for the batch at {@code height}. */
   public void recordProposal(long height) {
     majorityClock.recordProposal(height);
+    bundles.progress.recordProposal();
   }
 
   public BatchMarker createBatchMarker() {
@@ -337,13 +333,11 @@ public final class RequestPool implements ChainListener {
   /**
    * Returns the oldest requests that fit {@code maxBytes}, for a batch at {@code timestampMillis}.
    * It skips a bank that is throttled, or that has filled three quarters of the batch.
-   *
-   * @param relayedOnly whether a large batch leaves out what the checkers may not have checked yet
    */
-  public List<MarkedRequest> selectRequests(
-      long timestampMillis, int maxBytes, boolean relayedOnly) {
+  public List<MarkedRequest> selectRequests(long timestampMillis, int maxBytes) {
     long nowNanos = scheduler.getMonotonicNanos();
-    long lastArrivalNanos = relayedOnly ? nowNanos - router.getCheckDelayNanos() : Long.MAX_VALUE;
+    bundles.store.verifyProofs();
+    selectedBundles.clear();
     List<MarkedRequest> selected = new ArrayList<>();
     BatchMarker marker = createBatchMarker();
     BankThrottle.Usage usage = new BankThrottle.Usage();
@@ -351,15 +345,12 @@ public final class RequestPool implements ChainListener {
     ToLongFunction<PendingRequest> deadlineRelease =
         deadlineGate.createReleaseCheck(/* following= */ false, timestampMillis);
     for (PendingRequest pending : table.getAll()) {
-      if (usage.getTotalBytes() >= maxBytes
-          || selected.size() == Payload.MAX_REQUEST_COUNT
-          || (selected.size() >= LARGE_BATCH_REQUEST_COUNT
-              && pending.arrivalNanos > lastArrivalNanos)) {
-        router.finishRelay(/* allProposed= */ false);
-        return selected;
+      if (usage.getTotalBytes() >= maxBytes || selected.size() == Payload.MAX_REQUEST_COUNT) {
+        break;
       }
       int bankId = pending.getBankId();
       if (isProposable(pending)
+          && isReadyForVoters(pending)
           && usage.getBankBytes(bankId) < maxBytes * 3L / 4
           && throttle.admitsBank(bankId, usage)
           && reads.admitsRequest(pending)
@@ -374,45 +365,57 @@ public final class RequestPool implements ChainListener {
           TimedStep.BATCH_WAIT.recordDuration(diagnostics, nowNanos - pending.arrivalNanos);
           usage.addRequest(pending.request);
           reads.addRequest(pending);
+          if (pending.attestedBundle != null) {
+            selectedBundles.add(pending.attestedBundle);
+          } else {
+            pending.forwarding = Forwarding.PROPOSED;
+          }
         }
       }
     }
-    router.finishRelay(/* allProposed= */ true);
+    bundles.sender.removeProposedRequests();
     return selected;
   }
 
+  public boolean hasRequests() {
+    return !table.getAll().isEmpty();
+  }
+
+  private boolean isReadyForVoters(PendingRequest pending) {
+    return pending.isAttested() || bundles.sender.isProposableUnattested(pending);
+  }
+
   /**
-   * Returns when the oldest request that a batch should hold arrived, or {@link Long#MAX_VALUE}. A
-   * follower counts a request from the time at which its bank was last throttled, and allows for
-   * the queue that its own admission window keeps at the leader.
+   * Returns since when a batch should hold the oldest request, or {@link Long#MAX_VALUE}. A
+   * follower counts only a request whose proof it has sent to the leader, and no time in which a
+   * correct leader may have throttled its bank.
    */
   public long getOldestArrivalNanos() {
-    boolean following = router.isFollowing();
+    boolean following = context.isFollowing();
     ToLongFunction<PendingRequest> deadlineRelease =
         deadlineGate.createReleaseCheck(following, chains.getChainTimeMillis());
     long oldestNanos = Long.MAX_VALUE;
-    for (PendingRequest pending : table.getAll()) {
-      if (pending.arrivalNanos >= oldestNanos) {
+    for (PendingRequest pending : following ? bundles.proofs.listDueRequests() : table.getAll()) {
+      if (!following && pending.arrivalNanos >= oldestNanos) {
         break;
       }
-      if (!pending.isPrefetched()) {
-        long dueNanos =
-            Math.max(
-                pending.arrivalNanos, throttle.getReleaseNanos(pending.getBankId(), following));
-
-        if (dueNanos < oldestNanos
-            && isAwaitingBatch(pending)
-            && !isExpired(pending)
-            && !(following && admission.mayLeaderOmit(pending.request.getHeader()))) {
-          dueNanos = Math.max(dueNanos, readBudget.getReleaseNanos(pending, following));
-          dueNanos = Math.max(dueNanos, deadlineRelease.applyAsLong(pending));
-          oldestNanos = Math.min(oldestNanos, dueNanos);
-        }
+      if (!following && !isReadyForVoters(pending)) {
+        continue;
+      }
+      long dueNanos =
+          Math.max(
+              following ? pending.dueNanos : pending.arrivalNanos,
+              throttle.getReleaseNanos(pending.getBankId(), following));
+      if (dueNanos < oldestNanos
+          && isAwaitingBatch(pending)
+          && !isExpired(pending)
+          && !(following && admission.mayLeaderOmit(pending.request.getHeader()))) {
+        dueNanos = Math.max(dueNanos, readBudget.getReleaseNanos(pending, following));
+        dueNanos = Math.max(dueNanos, deadlineRelease.applyAsLong(pending));
+        oldestNanos = Math.min(oldestNanos, dueNanos);
       }
     }
-    return following && oldestNanos != Long.MAX_VALUE
-        ? oldestNanos + admissionControl.getQueueingDelayNanos()
-        : oldestNanos;
+    return oldestNanos;
   }
 
   /**
@@ -423,44 +426,29 @@ public final class RequestPool implements ChainListener {
     if (executionLagNanos >= Scheduler.TICK_NANOS) {
       throttle.clearExcess();
     }
-    return throttle.takeViolation(router.getWaitToleranceNanos());
+    return throttle.takeViolation(context.getWaitToleranceNanos());
   }
 
   /** Hands the requests that clients gave to this replica to a new leader. */
   public void onLeaderChanged() {
     throttle.clearExcess();
     deadlineGate.onLeaderChanged();
-    onChecked(deferredChecks.startAllChecks());
-    List<PendingRequest> submitted = new ArrayList<>(table.getAll());
-    submitted.removeIf(pending -> !pending.isSubmittedHere() || !isProposable(pending));
-    router.forwardToLeader(submitted);
+    bundles.onLeaderChanged();
+    // A follower may have learned of this replica's view first.
+    List<PendingRequest> forwarded = new ArrayList<>(table.getAll());
+    forwarded.removeIf(pending -> pending.getOrigin() != Origin.FORWARDED);
+    onChecked(forwarded);
   }
 
   /** Drops obsolete requests, and spreads overdue ones. Called periodically. */
   public void onTick() {
     long nowNanos = scheduler.getMonotonicNanos();
-    long toleranceNanos = router.getWaitToleranceNanos() + admissionControl.getQueueingDelayNanos();
-    onChecked(deferredChecks.startOverdueChecks(toleranceNanos));
     if (nowNanos >= nextPurgeNanos) {
       nextPurgeNanos = nowNanos + PURGE_INTERVAL_NANOS;
       table.removeIf(pending -> isObsolete(pending, nowNanos));
     }
-    overdueRequests.resendRequests(nowNanos, toleranceNanos);
-    admissionControl.onTick(this::isWaitingElsewhere);
-  }
 
-  /** Returns whether {@code pending} has left the pool, or waits for anything but its turn. */
-  private boolean isWaitingElsewhere(PendingRequest pending) {
-    return !pending.isPooled()
-        || pending.getState() == RequestCheck.State.CHECKING_RETURNS
-        || pending.getState() == RequestCheck.State.RESOLVING
-        || pending.isDeferredForDeadline()
-        || (throttle.isRecentlyThrottled(pending.getBankId()) && !throttle.isChainWindowFull());
-  }
-
-  /** Records the time from this voter's lock on a batch to that batch's certificate. */
-  public void recordCommitPhase(long durationNanos) {
-    admissionControl.recordCommitPhase(durationNanos);
+    bundles.onTick();
   }
 
   @Override
@@ -468,29 +456,27 @@ public final class RequestPool implements ChainListener {
     if (chain.getClusterId() == chains.getOwnClusterId()) {
       majorityClock.recordOwnBatch(chain);
       readBudget.addCertified(payload);
-      if (payload.nextConfiguration() != null) {
-        // A removed voter's clients resend ordered requests, which only a check here answers.
-        deferredChecks.suspendDeferral();
-      }
       recentIds.addCertified(chain.getHeight(), admission.removeVoidRequests(payload));
       throttle.addCertified(chain.getHeight(), payload);
       admission.addCertified(chain.getHeight(), payload);
-      for (MarkedRequest marked : payload.requests()) {
-        deferredChecks.recordCertified(marked.request().getHeader());
-        checker.recordHomeBank(marked.request().getHeader().bankId());
-        PendingRequest certified = table.remove(marked.request());
-        if (certified != null && certified.isSubmittedHere()) {
-          TimedStep.CERTIFICATION.recordDuration(
-              diagnostics, chain.getLastLink().getArrivalNanos() - certified.arrivalNanos);
-          admissionControl.completeRequest(certified);
-        }
-        // The client needs the positions of the duplicates.
-        if (certified != null
-            && !(marked.duplicates().isEmpty() && marked.partialMarks().isEmpty())) {
-          checker.startCertifiedLookup(certified, marked);
-        }
+      removeCertified(payload, chain.getLastLink().getArrivalNanos());
+      bundles.onChainAdvanced();
+    }
+  }
+
+  private void removeCertified(Payload payload, long certifiedNanos) {
+
+    for (MarkedRequest marked : payload.requests()) {
+      checker.recordHomeBank(marked.request().getHeader().bankId());
+      PendingRequest certified = table.remove(marked.request());
+      if (certified == null) {
+        continue;
       }
-      admissionControl.finishCompletions();
+      certified.isCertified = true;
+      if (certified.getOrigin() == Origin.CLIENT) {
+        TimedStep.CERTIFICATION.recordDuration(
+            diagnostics, certifiedNanos - certified.arrivalNanos);
+      }
     }
   }
 
@@ -524,6 +510,7 @@ public final class RequestPool implements ChainListener {
   /** Earlier look-ups do not cover the batches that a snapshot skipped. */
   public void onRestored() {
     table.removeIf(_ -> true);
+    bundles.onChainAdvanced();
     recentIds.clear();
     admission.recordRestore();
     throttle.clearBatches();
@@ -563,56 +550,66 @@ public final class RequestPool implements ChainListener {
                   + " another replica",
               header.bankId());
     }
+    if (refusal == null && wastedChecks.isExhausted(FairQuota.BankOwner.create(request))) {
+      refusal =
+          Refusal.create(
+              RefusalCode.QUOTA_EXCEEDED,
+              "bankId=%d has sent too many requests with invalid signatures; retry later",
+              header.bankId());
+    }
     return refusal == null ? capacity.findRefusal(request) : refusal;
   }
 
   private void onChecked(List<PendingRequest> requests) {
-    if (requests.isEmpty()) {
-      return;
-    }
-    List<PendingRequest> offered = new ArrayList<>();
-    boolean leading = identityKey.equals(router.findLeader());
     for (PendingRequest pending : requests) {
-      if (!pending.isComplete()) {
-        continue;
+      if (pending.isComplete() && pending.getOrigin() != Origin.HELD) {
+        offerRequest(pending);
+        answerListeners(pending);
       }
-      if (pending.isPooled() && isAwaitingBatch(pending) && !isExpired(pending)) {
-        table.changeOwner(pending, FairQuota.BankOwner.create(pending.request));
-        if (leading || pending.isSubmittedHere()) {
-          offered.add(pending);
-        }
-      } else if (pending.isPooled()) {
-        admissionControl.completeRequest(pending);
-      }
-      answerListeners(pending);
       chargeWastedCheck(pending);
     }
-    admissionControl.finishCompletions();
-    router.forwardToLeader(offered);
     changeListener.run();
   }
 
+  /** A peer would charge this replica for a request that is invalid or recorded. */
+  private void offerRequest(PendingRequest pending) {
+    if (pending.isPooled()
+        && pending.getVerdict() == RequestCheck.Verdict.VALID
+        && isAwaitingBatch(pending)
+        && !isExpired(pending)) {
+      table.changeOwner(pending, FairQuota.BankOwner.create(pending.request));
+      if (pending.getOrigin() == Origin.CLIENT || !context.isFollowing()) {
+        bundles.sender.addRequest(pending);
+      }
+    }
+  }
+
   private void chargeWastedCheck(PendingRequest pending) {
-    boolean omitted = pending.getForwarding() == Forwarding.OMITTED;
-    if (!pending.isPooled() || (pending.relay == null && !omitted)) {
+    FairQuota.PeerOwner payer = pending.payer;
+    if (payer == null || !pending.isPooled()) {
       return;
     }
-    boolean isWasted = !pending.isBlockedByHistoryGap() && !hasNewTransfer(pending);
-    if (omitted) {
-      deferredChecks.recordOmission(pending, isWasted);
-    } else if (isWasted && pending.relay != null) {
-      relayBudgets.chargeWastedCheck(pending.relay, pending);
+    boolean isWasted =
+        (pending.getState() == RequestCheck.State.CHECKED
+                && pending.getVerdict() != RequestCheck.Verdict.FORGED)
+            ? !hasNewTransfer(pending)
+            : pending.isComplete() && !pending.isBlockedByHistoryGap();
+    if (isWasted) {
+      wastedChecks.chargeWastedCheck(payer, pending);
       table.remove(pending.request);
     }
   }
 
   private void answerListeners(PendingRequest pending) {
     RequestHeader header = pending.request.getHeader();
-    boolean valid = pending.getState() == RequestCheck.State.VALID;
+    boolean valid = pending.isValid();
     String returnMismatch = pending.findReturnMismatch();
     if (!valid && pending.isResultNeeded() && !pending.isBlockedByHistoryGap()) {
       diagnostics.recordRejection(
           returnMismatch == null ? "invalid_request_signature" : "invalid_return", "%s", header);
+    }
+    if (pending.getVerdict() == RequestCheck.Verdict.FORGED && !pending.listeners.isEmpty()) {
+      wastedChecks.chargeWastedCheck(FairQuota.BankOwner.create(pending.request), pending);
     }
     while (!pending.listeners.isEmpty()) {
       SubmissionListener listener = pending.listeners.removeLast();
@@ -660,19 +657,21 @@ public final class RequestPool implements ChainListener {
   }
 
   private boolean isObsolete(PendingRequest pending, long nowNanos) {
-    long maxAgeNanos =
-        isProposable(pending) && !pending.isPrefetched() ? MAX_AGE_NANOS : PURGE_INTERVAL_NANOS;
-    return pending.isComplete()
+    long maxAgeNanos = PURGE_INTERVAL_NANOS;
+    if (isProposable(pending)) {
+      maxAgeNanos = MAX_AGE_NANOS;
+    } else if (!pending.isComplete()) {
+      maxAgeNanos = MAX_HELD_AGE_NANOS;
+    }
+    return !pending.isInProgress()
         && (nowNanos - pending.arrivalNanos > maxAgeNanos
             || isExpired(pending)
             || isSignerUnauthorized(pending)
-            || (pending.getState() == RequestCheck.State.VALID && !hasNewTransfer(pending)));
+            || (pending.getState() == RequestCheck.State.CHECKED && !hasNewTransfer(pending)));
   }
 
   private boolean isProposable(PendingRequest pending) {
-    return pending.getState() == RequestCheck.State.VALID
-        && pending.isLookupComplete()
-        && !needsTooManyReads(pending);
+    return pending.isValid() && pending.isLookupComplete() && !needsTooManyReads(pending);
   }
 
   private boolean needsTooManyReads(PendingRequest pending) {
@@ -686,9 +685,7 @@ public final class RequestPool implements ChainListener {
   }
 
   private boolean hasNewTransfer(PendingRequest pending) {
-    if (pending.getState() != RequestCheck.State.VALID) {
-      return false;
-    }
+
     for (int index = 0; index < pending.submittedKeyCount; index++) {
       if (!pending.isRecorded(index, recentIds)) {
         return true;
@@ -703,5 +700,25 @@ public final class RequestPool implements ChainListener {
 
   private boolean isExpired(PendingRequest pending) {
     return pending.request.getHeader().expiryMillis() < chains.getChainTimeMillis();
+  }
+
+  private final class BundleHost implements BundleExchange.Host {
+    @Override
+    public @Nullable PendingRequest findOrAddHeld(
+        Request request, FairQuota.@Nullable PeerOwner payer) {
+      return findOrAddFromPeer(request, payer);
+    }
+
+    @Override
+    public boolean isLeaderDelaying(PendingRequest pending) {
+      return isAwaitingBatch(pending)
+          && !pending.isDeferredForDeadline()
+          && !throttle.isRecentlyThrottled(pending.getBankId());
+    }
+
+    @Override
+    public void onChanged() {
+      changeListener.run();
+    }
   }
 }

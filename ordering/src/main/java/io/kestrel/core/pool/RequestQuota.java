@@ -6,11 +6,11 @@ import io.kestrel.protocol.transfer.Request;
 
 /** Bounds the memory of waiting requests, and shares it among their owners. */
 final class RequestQuota {
-  private static final int MAX_TRANSFER_COUNT = 131_072;
+  private static final int MAX_TRANSFER_COUNT = 98_304;
   private static final int MAX_SIGNATURE_COUNT = 32_768;
 
-  /** One owner alone can use a quarter. A group counts once for each leg. */
-  final FairQuota transfers = new FairQuota(MAX_TRANSFER_COUNT, 3);
+  /** One owner alone can use a third. A group counts once for each leg. */
+  final FairQuota transfers = new FairQuota(MAX_TRANSFER_COUNT, 2);
 
   /** Each return counts as a signature, since its check reads the disk. */
   final FairQuota signatures;

@@ -205,8 +205,6 @@ public final class BatchBuilder {
     EpochChangeRules.EpochEnd epochEnd =
         epochChanges.selectEpochEnd(chain, timestampMillis, control.commands());
     Configuration next = epochEnd.nextConfiguration();
-    // Every region waits for a cut, and the coordinator's banks have the shortest path to spare.
-    boolean relayedOnly = protocol.hasCoordinator() && !isAcceptingCuts(chain, plan);
     int commandBytes =
         control.commands().stream().mapToInt(command -> command.bytes().length).sum();
     List<EncodedCommand> commands =
@@ -217,8 +215,7 @@ public final class BatchBuilder {
         new Payload(
             requestsDeferred
                 ? List.of()
-                : requests.selectRequests(
-                    timestampMillis, MAX_RECORD_BYTES - commandBytes, relayedOnly),
+                : requests.selectRequests(timestampMillis, MAX_RECORD_BYTES - commandBytes),
             commands,
             control.complaints(),
             control.nonces(),
@@ -246,6 +243,7 @@ public final class BatchBuilder {
                     plan.merge()));
     proposedHash = batch.getHeaderHash();
     wasLastBatchFull = isFull(payload);
+    requests.sendProposalProof(batch.getHeaderHash());
     return batch;
   }
 
@@ -283,12 +281,10 @@ public final class BatchBuilder {
     return Math.min(getOldestRequestNanos(chain), controlRecords.getOldestArrivalNanos(chain));
   }
 
-  /** Returns whether a leader with this replica's state would propose ahead of its heartbeat. */
+  /** Returns whether a leader with this replica's state may propose ahead of its heartbeat. */
   boolean hasWork(Chain chain) {
     MergePlan plan = protocol.createPlan(chain.getTip().header(), 0, false);
-    return plan != null
-        && !isBlocked(chain)
-        && (plan.urgent() || getOldestRequestNanos(chain) != Long.MAX_VALUE);
+    return plan != null && !isBlocked(chain) && (plan.urgent() || requests.hasRequests());
   }
 
   boolean hasUncommittedRecords(Chain chain) {

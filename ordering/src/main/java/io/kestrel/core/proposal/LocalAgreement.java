@@ -83,9 +83,6 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
 
   private long batchTimerNanos;
 
-  /** When the newest vote state was written, or null if a certificate has followed it. */
-  private @Nullable Long voteWriteNanos;
-
   private long proposalDueNanos = Long.MAX_VALUE;
   private long nextHandoverNanos = Long.MIN_VALUE;
   private boolean draining;
@@ -352,7 +349,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
   @Override
   public void writeVoteState(byte[] voteState, Runnable onDurable) {
     long startNanos = scheduler.getMonotonicNanos();
-    voteWriteNanos = startNanos;
+
     log.writeVoteState(
         voteState,
         () -> {
@@ -364,10 +361,6 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
 
   @Override
   public void commitBatch(Batch batch, Certificate certificate) {
-    if (voteWriteNanos != null) {
-      requests.recordCommitPhase(scheduler.getMonotonicNanos() - voteWriteNanos);
-      voteWriteNanos = null;
-    }
     if (batch.getHeader().height() > getOwnChain().getHeight()) {
       chains.append(new CertifiedBatch(certificate, batch));
     }
@@ -414,7 +407,7 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
     tipChanged = true;
     proposalDueNanos = Long.MAX_VALUE;
     validation.cancel();
-    validator.cancelCheck();
+
     storage.cancel();
   }
 
@@ -441,7 +434,6 @@ public final class LocalAgreement implements AgreementHost, ChainListener {
     announceTip(engine);
     if (validation.isWaiting() && validationView != engine.getStatus().view()) {
       validation.cancel();
-      validator.cancelCheck();
     }
     validation.resume();
     storage.resume();

@@ -119,11 +119,14 @@ public final class ProposalValidator {
     require(requests.admitsReturns(payload), "a request or a bank has too many returns");
     RequestValidation ownCheck =
         new RequestValidation(
-            requests, views, maySkipDuplicateCheck(configuration), payload, leader);
+            requests,
+            views,
+            maySkipDuplicateCheck(configuration),
+            payload,
+            requests.createProofCheck(leader, batch.getHeaderHash()));
     // The requests come first, so that an attestation waits for no import.
     return checkInOrder(
-        attestations.createCheck(
-            batch.getHeaderHash(), payload.requests(), configuration, leader, ownCheck),
+        attestations.createCheck(batch.getHeaderHash(), configuration, leader, ownCheck),
         padding.createCheck(payload, header.timestampMillis(), configuration, leader),
         () -> clock.verifyTimestamp(header.timestampMillis(), chain),
         () ->
@@ -168,11 +171,6 @@ public final class ProposalValidator {
   /** Sets the task that runs when a waiting check may be able to continue. */
   void setChangeListener(Runnable listener) {
     attestations.setChangeListener(listener);
-  }
-
-  /** Reports that the proposal of the last check is obsolete. */
-  void cancelCheck() {
-    attestations.cancelWait();
   }
 
   /** Returns whether this replica holds, or has executed, all that {@code header} imports. */

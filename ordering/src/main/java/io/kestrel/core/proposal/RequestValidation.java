@@ -9,10 +9,10 @@ import io.kestrel.core.verification.RequestCheck;
 import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
-import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.transfer.Request;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** This replica's own check of one proposal's requests, which waits for the pool's workers. */
@@ -27,7 +27,12 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
 
   private final Payload payload;
   private final List<MarkedRequest> marked;
-  private final PublicKey leader;
+
+  /** Gives true once the leader's proof will attest no further request. */
+  private final BooleanSupplier proofCheck;
+
+  private boolean isProofApplied;
+
   private final @Nullable PendingRequest[] pending;
   private boolean complete = true;
   private boolean abstaining;
@@ -42,18 +47,22 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
       ViewHolder views,
       boolean maySkipDuplicateCheck,
       Payload payload,
-      PublicKey leader) {
+      BooleanSupplier proofCheck) {
     this.pool = pool;
     this.views = views;
     this.maySkipDuplicateCheck = maySkipDuplicateCheck;
     this.payload = payload;
     this.marked = payload.requests();
-    this.leader = leader;
+    this.proofCheck = proofCheck;
     this.pending = new @Nullable PendingRequest[marked.size()];
   }
 
   @Override
   public boolean resume() {
+    isProofApplied = isProofApplied || proofCheck.getAsBoolean();
+    if (!isProofApplied) {
+      return false;
+    }
     if (blockingIndex != NO_INDEX && !checkRequest(blockingIndex)) {
       return false;
     }
@@ -93,9 +102,12 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
       pending[index] = entry;
     }
     if (entry == null) {
+      abstaining = true;
       return false;
     }
-    if (entry.getState() == RequestCheck.State.INVALID) {
+    pool.startProposedCheck(entry);
+    if (entry.getVerdict() == RequestCheck.Verdict.FORGED
+        || entry.getState() == RequestCheck.State.INVALID) {
       String mismatch = entry.findReturnMismatch();
       throw new VerificationException(
           request.getHeader()
@@ -106,7 +118,7 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
       return false;
     }
     // The format fails while execution here is behind the leader's.
-    return entry.getState() == RequestCheck.State.VALID && pool.acceptsFormat(request);
+    return entry.isValid() && pool.acceptsFormat(request);
   }
 
   /** A void request has no other check, but a voter that lags behind the move enters its keys. */
@@ -161,16 +173,14 @@ final class RequestValidation implements RequestAttestations.OwnCheck {
       case UNDECIDED -> true;
       case CHECKING_RETURNS -> pool.isReturnCheckOverdue(entry);
       case RESOLVING -> !views.getCoverage().hasAllIdsLocally();
-      case VALID -> !entry.isLookupComplete() && !maySkipDuplicateCheck;
-      case DEFERRED, QUEUED, VERIFYING, INVALID -> false;
+      case CHECKED -> !entry.isLookupComplete() && !maySkipDuplicateCheck;
+      case NEW, LOOKING_UP, AWAITING_SIGNATURE, INVALID -> false;
     };
   }
 
   private @Nullable PendingRequest findEntry(Request request) {
-    if (views.getView().isIndexComplete(request.getHeader().bankId()) || maySkipDuplicateCheck) {
-      return pool.findOrAdd(request, leader);
-    }
-    abstaining = true;
-    return null;
+    return views.getView().isIndexComplete(request.getHeader().bankId()) || maySkipDuplicateCheck
+        ? pool.findOrAdd(request)
+        : null;
   }
 }

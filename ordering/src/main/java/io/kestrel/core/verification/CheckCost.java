@@ -1,9 +1,7 @@
 package io.kestrel.core.verification;
 
-import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.TransferKind;
-import java.util.List;
 
 /**
  * Estimates the time of checking a request: its signatures, a hash and look-up per ID, and the
@@ -13,14 +11,15 @@ public final class CheckCost {
   /** Bounds the reads that a vote waits for. The SDKs send each return in a request of its own. */
   public static final int MAX_RETURN_COUNT = 16;
 
-  private static final int SIGNATURE_MICROS = 45;
+  public static final int SIGNATURE_MICROS = 45;
   private static final int TRANSFER_MICROS = 1;
   private static final int RETURN_MICROS = 100;
 
   private CheckCost() {}
 
-  public static long estimateMicros(List<MarkedRequest> requests) {
-    return requests.stream().mapToLong(marked -> estimateMicros(marked.request())).sum();
+  /** Returns the part that attestations save: the signatures, and the hash of each transfer. */
+  public static int estimateSignatureMicros(Request request) {
+    return SIGNATURE_MICROS * request.countSignatures() + request.getTransferCount() / 4;
   }
 
   public static int estimateMicros(Request request) {

@@ -5,20 +5,20 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The requests that wait for a worker. The replicas that admitted them are served round-robin, so a
- * flood delays only its sender, and each one's in the order of admission. Votes wait for the
- * leader's requests, so those take all but one turn in {@link #TURN_CYCLE_LENGTH}; with every turn,
- * a lying leader could keep the requests that it censors unchecked.
+ * The requests that wait for a worker. Their receivers are served round-robin, so a flood delays
+ * only its sender. Requests that a vote waits for take all but one turn in {@link
+ * #TURN_CYCLE_LENGTH}; with every turn, a lying leader could keep those that it censors unattested.
  */
 final class CheckQueue<T extends RequestCheck> {
   private static final int TURN_CYCLE_LENGTH = 16;
 
-  private final Deque<T> leaderRequests = new ArrayDeque<>();
-  private final Map<PublicKey, Deque<T>> queueBySender = new HashMap<>();
-  private final Deque<Deque<T>> rotation = new ArrayDeque<>();
+  private final Deque<T> proposedRequests = new ArrayDeque<>();
+  private final Map<PublicKey, Deque<T>> queueByReceiver = new HashMap<>();
+  private final Deque<PublicKey> rotation = new ArrayDeque<>();
   private int turnIndex;
   private int size;
 
@@ -26,15 +26,16 @@ final class CheckQueue<T extends RequestCheck> {
     return size;
   }
 
-  void addRequest(T check, boolean fromLeader) {
+  /** {@code receiver} is null if a vote waits for {@code check}. */
+  void addRequest(T check, @Nullable PublicKey receiver) {
     size++;
-    if (fromLeader) {
-      leaderRequests.add(check);
+    if (receiver == null) {
+      proposedRequests.add(check);
       return;
     }
-    Deque<T> queue = queueBySender.computeIfAbsent(check.sender, _ -> new ArrayDeque<>(1));
+    Deque<T> queue = queueByReceiver.computeIfAbsent(receiver, _ -> new ArrayDeque<>());
     if (queue.isEmpty()) {
-      rotation.add(queue);
+      rotation.add(receiver);
     }
     queue.add(check);
   }
@@ -46,15 +47,16 @@ final class CheckQueue<T extends RequestCheck> {
     }
     size--;
     turnIndex = (turnIndex + 1) % TURN_CYCLE_LENGTH;
-    if (rotation.isEmpty() || (turnIndex != 0 && !leaderRequests.isEmpty())) {
-      return leaderRequests.remove();
+    if (rotation.isEmpty() || (turnIndex != 0 && !proposedRequests.isEmpty())) {
+      return proposedRequests.remove();
     }
-    Deque<T> queue = rotation.remove();
+    PublicKey receiver = rotation.remove();
+    Deque<T> queue = Objects.requireNonNull(queueByReceiver.get(receiver));
     T check = queue.remove();
     if (queue.isEmpty()) {
-      queueBySender.remove(check.sender);
+      queueByReceiver.remove(receiver);
     } else {
-      rotation.add(queue);
+      rotation.add(receiver);
     }
     return check;
   }

@@ -1,7 +1,6 @@
 package io.kestrel.core.verification;
 
 import io.kestrel.core.store.TransferIdIndex;
-import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.transfer.Request;
 import io.kestrel.protocol.transfer.TransferKey;
@@ -12,49 +11,43 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A request with the progress of its signature check and ID look-up, which only this package
- * changes.
+ * A request with the progress of its two independent checks: that of its signatures, and that of
+ * its IDs and returns. {@link RequestChecker} makes every transition.
  */
 public abstract class RequestCheck {
-  /**
-   * A check passes these in order, and skips some. {@link RequestChecker} makes every transition.
-   */
+  /** The check of IDs and returns passes these in order, and skips some. */
   public enum State {
-    /** Nothing on this replica needs the result yet. */
-    DEFERRED,
-    /** Waits for a worker. */
-    QUEUED,
-    /** A worker is verifying the signature and looking up the IDs. */
-    VERIFYING,
-    /** Follows {@link #VERIFYING} for a validly signed request with returns. */
+    NEW,
+    LOOKING_UP,
+    /** The next step reads old entries or remote ID runs, which a forgery must not cause. */
+    AWAITING_SIGNATURE,
     CHECKING_RETURNS,
-    /** The signature is valid, and the look-up waits for blocks of ID runs. */
+    /** The look-up waits for blocks of ID runs. */
     RESOLVING,
-    VALID,
-    /** Every correct voter finds the same defect. */
+    CHECKED,
+    /** Every correct voter finds the same defect in a return. */
     INVALID,
-    /** The signature is valid, but this replica lacks an entry that a return names. */
+    /** This replica lacks an entry that a return names. */
     UNDECIDED
   }
 
-  public final Request request;
+  /** This replica's own verdict on the signature and the co-signatures. */
+  public enum Verdict {
+    UNKNOWN,
+    /** Waits for a worker, or for its result. */
+    PENDING,
+    VALID,
+    FORGED
+  }
 
+  public final Request request;
   public final int submittedKeyCount;
   final PublicKey bankKey;
 
-  /** The replica that gave this one the request; this replica itself for a client's. */
-  final PublicKey sender;
-
-  State state = State.DEFERRED;
-
-  /** The marks of a request that was certified before its check, which then covers only those. */
-  @Nullable MarkedRequest certifiedMarks;
-
-  /** A worker lists them, so a request that is not checked here costs nothing per transfer. */
+  State state = State.NEW;
+  Verdict verdict = Verdict.UNKNOWN;
   List<TransferKey> keys = List.of();
-
   long @Nullable [] positions;
-
   ReturnChecker.@Nullable Mismatch returnMismatch;
 
   private final boolean hasIndexGap;
@@ -62,25 +55,51 @@ public abstract class RequestCheck {
   /** Whether an absent position shows that the ID had not executed before the check's creation. */
   boolean lookupComplete;
 
-  protected RequestCheck(
-      Request request, PublicKey bankKey, PublicKey sender, boolean lookupComplete) {
+  protected RequestCheck(Request request, PublicKey bankKey, boolean lookupComplete) {
     this.lookupComplete = lookupComplete;
     this.hasIndexGap = !lookupComplete;
     this.request = request;
     this.bankKey = bankKey;
-    this.sender = sender;
     this.submittedKeyCount = request.getKeyCount();
   }
 
   /** Returns false once nothing will read the result, so that a queued check can be skipped. */
   protected abstract boolean isResultNeeded();
 
+  /** Returns whether f + 1 voters of the current epoch have found the signatures valid. */
+  public abstract boolean isAttested();
+
   public final State getState() {
     return state;
   }
 
+  public final Verdict getVerdict() {
+    return verdict;
+  }
+
+  /** Returns whether the signatures are known to be valid. */
+  public final boolean isSigned() {
+    return verdict == Verdict.VALID || isAttested();
+  }
+
+  public final boolean isValid() {
+    return state == State.CHECKED && isSigned();
+  }
+
+  /** Returns whether the request is known to be valid, invalid or undecided. */
   public final boolean isComplete() {
-    return state == State.VALID || state == State.INVALID || state == State.UNDECIDED;
+    return verdict == Verdict.FORGED
+        || isValid()
+        || state == State.INVALID
+        || state == State.UNDECIDED;
+  }
+
+  /** Returns whether a worker or a read will advance the check. */
+  public final boolean isInProgress() {
+    return verdict == Verdict.PENDING
+        || state == State.LOOKING_UP
+        || state == State.CHECKING_RETURNS
+        || state == State.RESOLVING;
   }
 
   /**
@@ -113,7 +132,7 @@ public abstract class RequestCheck {
 
   /** Returns whether the request is valid, but this replica's ID index had a gap for its bank. */
   public final boolean isBlockedByIndexGap() {
-    return state == State.VALID && hasIndexGap;
+    return hasIndexGap && isValid();
   }
 
   public final boolean isLookupComplete() {
@@ -122,11 +141,6 @@ public abstract class RequestCheck {
 
   public final int getBankId() {
     return request.getHeader().bankId();
-  }
-
-  /** Returns whether the look-up began after the request's certification. */
-  public final boolean isCertifiedLookup() {
-    return certifiedMarks != null;
   }
 
   /**

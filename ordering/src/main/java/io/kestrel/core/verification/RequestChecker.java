@@ -6,35 +6,33 @@ import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.EntryStore;
 import io.kestrel.core.store.TransferIdIndex;
 import io.kestrel.core.verification.RequestCheck.State;
-import io.kestrel.protocol.batch.MarkedRequest;
+import io.kestrel.core.verification.RequestCheck.Verdict;
+import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Verifies bank signatures and looks up transfer IDs on workers, a group of requests per task. */
 public final class RequestChecker<T extends RequestCheck> {
-  /** About 0.7 ms of work: enough to pay for the hand-off, and small enough to spread a burst. */
-  private static final int MAX_GROUP_SIZE = 16;
-
-  /** Spreads large requests over the workers. */
-  private static final int MAX_GROUP_MICROS = 1_000;
-
-  /** Keeps the workers busy. Further requests wait where their order can still change. */
-  private static final int MAX_RUNNING_GROUP_COUNT = 12;
+  /** About 16 signatures: enough to pay for the hand-off, and few enough to spread a burst. */
+  private static final int MAX_GROUP_MICROS = 720;
 
   /**
-   * The workers may also hold as many requests as they have checked in a period this long. They
-   * would otherwise be idle while the ordering thread handles a large batch.
+   * Keeps the workers busy while the ordering thread handles a batch. Further requests wait where
+   * their order can still change.
    */
-  private static final long THROUGHPUT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final int MAX_RUNNING_GROUP_COUNT = 24;
+
+  private static final int MAX_LOOKUP_KEY_COUNT = 1_024;
 
   private final SigningContext signing;
   private final TransferIdIndex index;
@@ -42,20 +40,18 @@ public final class RequestChecker<T extends RequestCheck> {
   private final Scheduler scheduler;
   private final Workers workers;
   private final List<Consumer<List<T>>> listeners = new ArrayList<>();
+
   private final CheckQueue<T> queue = new CheckQueue<>();
+  private List<T> lookupGroup = new ArrayList<>();
+  private int lookupKeyCount;
   private int runningGroupCount;
-  private int runningRequestCount;
-
-  /** The requests checked, each with a weight that decays in {@link #THROUGHPUT_PERIOD_NANOS}. */
-  private final DecayingSum recentRequestCount = new DecayingSum(THROUGHPUT_PERIOD_NANOS);
-
   private boolean submitScheduled;
-
-  /** Only the validly signed requests of a group are looked up. */
-  private record Result<T>(List<T> signed, List<Lookup> lookups) {}
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Lookup(long[] positions, List<TransferKey> keys) {}
+
+  /** {@code lookups} has the result for each of {@code lookedUp}. */
+  private record Result<T>(BitSet forgedIndexes, List<T> lookedUp, List<Lookup> lookups) {}
 
   public RequestChecker(
       SigningContext signing,
@@ -70,9 +66,7 @@ public final class RequestChecker<T extends RequestCheck> {
     this.workers = environment.workers();
   }
 
-  /**
-   * Adds a listener for each group of checks that has become complete, or {@link State#RESOLVING}.
-   */
+  /** Adds a listener for each group of checks that has advanced. */
   public void addListener(Consumer<List<T>> listener) {
     listeners.add(listener);
   }
@@ -81,21 +75,39 @@ public final class RequestChecker<T extends RequestCheck> {
     return queue.getSize();
   }
 
-  /** Queues {@code check} if it is deferred. */
-  public void startCheck(T check, boolean fromLeader) {
-    if (check.state == State.DEFERRED) {
-      check.state = State.QUEUED;
-      queue.addRequest(check, fromLeader);
-      submitGroups(MAX_GROUP_SIZE);
+  /**
+   * Queues the signatures of {@code check}, unless they have a verdict or are queued. The same task
+   * looks up the IDs, if that has not started by then.
+   *
+   * @param receiver the replica that asks for the verdict; null if a vote waits for it
+   */
+  public void verifySignatures(T check, @Nullable PublicKey receiver) {
+    if (check.verdict == Verdict.UNKNOWN) {
+      check.verdict = Verdict.PENDING;
+      queue.addRequest(check, receiver);
       scheduleSubmission();
     }
   }
 
-  /** Finds the marked keys of a certified request, unless its check has started. */
-  public void startCertifiedLookup(T check, MarkedRequest marked) {
-    if (check.state == State.DEFERRED) {
-      check.certifiedMarks = marked;
-      startCheck(check, /* fromLeader= */ false);
+  /** Starts the look-up of {@code check}, unless it has started. It waits for no signature. */
+  public void lookUpIds(T check) {
+    if (check.state == State.NEW && check.verdict != Verdict.FORGED) {
+      check.state = State.LOOKING_UP;
+      lookupGroup.add(check);
+      lookupKeyCount += check.submittedKeyCount;
+      if (lookupKeyCount >= MAX_LOOKUP_KEY_COUNT) {
+        submitLookups();
+      }
+      scheduleSubmission();
+    }
+  }
+
+  /** Continues a check whose request has just become attested. */
+  public void resumeAttested(T check) {
+    lookUpIds(check);
+    if (check.state == State.AWAITING_SIGNATURE || check.isBlockedByIndexGap()) {
+      advanceCheck(check);
+      scheduler.schedule(0, () -> notifyListeners(List.of(check)));
     }
   }
 
@@ -105,120 +117,104 @@ public final class RequestChecker<T extends RequestCheck> {
   }
 
   private void scheduleSubmission() {
-    if (getQueueSize() > 0 && !submitScheduled) {
+    if (!submitScheduled) {
       submitScheduled = true;
       scheduler.schedule(
           0,
           () -> {
             submitScheduled = false;
-            submitGroups(1);
+            submitLookups();
+            submitGroups();
           });
     }
   }
 
-  private void submitGroups(int minQueueSize) {
-    while (queue.getSize() >= minQueueSize
-        && (runningGroupCount < MAX_RUNNING_GROUP_COUNT
-            || runningRequestCount < recentRequestCount.getSum())) {
+  private void submitLookups() {
+    if (lookupGroup.isEmpty()) {
+      return;
+    }
+    List<T> group = lookupGroup;
+    lookupGroup = new ArrayList<>();
+    lookupKeyCount = 0;
+    workers.submit(
+        Workers.Pool.LOOKUPS,
+        () -> findPositions(group),
+        lookups -> {
+          applyLookups(group, lookups);
+          group.forEach(this::advanceCheck);
+          notifyListeners(group);
+        });
+  }
+
+  private void submitGroups() {
+    while (queue.getSize() > 0 && runningGroupCount < MAX_RUNNING_GROUP_COUNT) {
       List<T> group = takeGroup();
       if (!group.isEmpty()) {
-        runningGroupCount++;
-        runningRequestCount += group.size();
-        verifyGroup(
-            group,
-            () -> {
-              recentRequestCount.addAmount(group.size(), scheduler.getMonotonicNanos());
-              runningGroupCount--;
-              runningRequestCount -= group.size();
-              submitGroups(1);
-            });
+        verifyGroup(group);
       }
     }
   }
 
-  /** Skips the checks whose result is no longer needed. */
+  /** Skips the checks whose verdict is no longer needed. */
   private List<T> takeGroup() {
     List<T> group = new ArrayList<>();
     int costMicros = 0;
-    while (group.size() < MAX_GROUP_SIZE && costMicros < MAX_GROUP_MICROS) {
+    while (costMicros < MAX_GROUP_MICROS) {
       T check = queue.pollRequest();
       if (check == null) {
         break;
       }
-      check.state = check.isResultNeeded() ? State.VERIFYING : State.DEFERRED;
-      if (check.state == State.VERIFYING) {
+      if (check.isResultNeeded()) {
         group.add(check);
         costMicros += CheckCost.estimateMicros(check.request);
+      } else {
+        check.verdict = Verdict.UNKNOWN;
       }
     }
     return group;
   }
 
-  private void verifyGroup(List<T> group, Runnable onWorkerFree) {
+  private void verifyGroup(List<T> group) {
+    BitSet lookupIndexes = new BitSet();
+    for (int groupIndex = 0; groupIndex < group.size(); groupIndex++) {
+      lookupIndexes.set(groupIndex, group.get(groupIndex).state == State.NEW);
+    }
+    runningGroupCount++;
     workers.submit(
         Workers.Pool.VERIFICATION,
-        () -> {
-          List<T> signed = group.stream().filter(this::isSigned).toList();
-          return new Result<>(signed, findPositions(signed));
-        },
+        () -> checkOnWorker(group, lookupIndexes),
         result -> {
-          onWorkerFree.run();
-          for (int checkIndex = 0; checkIndex < result.signed().size(); checkIndex++) {
-            T check = result.signed().get(checkIndex);
-            if (check.isCertifiedLookup() || !ReturnChecker.hasReturns(check.request)) {
-              applyLookup(check, result.lookups().get(checkIndex));
-            } else {
-              checkReturns(check);
-            }
+          runningGroupCount--;
+          submitGroups();
+          applyLookups(result.lookedUp(), result.lookups());
+          for (int groupIndex = 0; groupIndex < group.size(); groupIndex++) {
+            T check = group.get(groupIndex);
+            check.verdict = result.forgedIndexes().get(groupIndex) ? Verdict.FORGED : Verdict.VALID;
+            advanceCheck(check);
           }
-          for (T check : group) {
-            check.state = check.state == State.VERIFYING ? State.INVALID : check.state;
-          }
-          notifyListeners(
-              group.stream().filter(check -> check.state != State.CHECKING_RETURNS).toList());
+          notifyListeners(group);
         });
   }
 
-  private boolean isSigned(T check) {
-    return check.isCertifiedLookup() || check.request.isSignedBy(signing, check.bankKey);
-  }
-
-  /** Completes the check of a validly signed request with returns, apart from its group. */
-  private void checkReturns(T check) {
-    check.state = State.CHECKING_RETURNS;
-    List<T> group = List.of(check);
-    returnChecker.checkReturns(
-        check.request,
-        check::isResultNeeded,
-        mismatch -> {
-          if (mismatch.isPresent()) {
-            check.returnMismatch = mismatch.get();
-            check.state =
-                mismatch.get().cause() == ReturnChecker.Cause.MISSTATEMENT
-                    ? State.INVALID
-                    : State.UNDECIDED;
-            notifyListeners(group);
-            return;
-          }
-          workers.submit(
-              Workers.Pool.VERIFICATION,
-              () -> findPositions(group).getFirst(),
-              lookup -> {
-                applyLookup(check, lookup);
-                notifyListeners(group);
-              });
-        });
+  private Result<T> checkOnWorker(List<T> group, BitSet lookupIndexes) {
+    BitSet forgedIndexes = new BitSet(0);
+    List<T> lookedUp = new ArrayList<>(group.size());
+    for (int groupIndex = 0; groupIndex < group.size(); groupIndex++) {
+      T check = group.get(groupIndex);
+      if (!check.request.isSignedBy(signing, check.bankKey)) {
+        forgedIndexes.set(groupIndex);
+      } else if (lookupIndexes.get(groupIndex)) {
+        lookedUp.add(check);
+      }
+    }
+    return new Result<>(forgedIndexes, lookedUp, findPositions(lookedUp));
   }
 
   private List<Lookup> findPositions(List<T> group) {
     List<List<TransferKey>> keyLists = new ArrayList<>(group.size());
     List<TransferKey> allKeys = new ArrayList<>();
     for (T check : group) {
-      MarkedRequest marked = check.certifiedMarks;
-      keyLists.add(
-          marked == null
-              ? RequestKeys.listLookupKeys(check.request)
-              : RequestKeys.listMarkedKeys(marked));
+      keyLists.add(RequestKeys.listLookupKeys(check.request));
       allKeys.addAll(keyLists.getLast());
     }
     long[] positions = index.findPositions(allKeys);
@@ -246,29 +242,64 @@ public final class RequestChecker<T extends RequestCheck> {
             Stream.concat(lookup.keys().stream(), laterKeys.stream()).toList());
   }
 
-  private void applyLookup(T check, Lookup lookup) {
-    check.positions = lookup.positions();
-    check.keys = lookup.keys();
-    check.state = State.VALID;
-    if (check.lookupComplete && TransferIdIndex.hasUnresolved(lookup.positions())) {
-      resolvePositions(check);
-    } else {
-      finishLookup(check);
+  /** A vote need not wait for a task that verifies too, so a look-up can run twice. */
+  private void applyLookups(List<T> checks, List<Lookup> lookups) {
+    for (int checkIndex = 0; checkIndex < checks.size(); checkIndex++) {
+      T check = checks.get(checkIndex);
+      if (check.positions == null) {
+        check.positions = lookups.get(checkIndex).positions();
+        check.keys = lookups.get(checkIndex).keys();
+        check.state = State.AWAITING_SIGNATURE;
+      }
     }
   }
 
-  private void notifyListeners(List<T> checks) {
-    listeners.forEach(listener -> listener.accept(checks));
+  private void advanceCheck(T check) {
+    if (check.state != State.AWAITING_SIGNATURE) {
+      return;
+    }
+    boolean hasReturns = ReturnChecker.hasReturns(check.request);
+    if (hasReturns && check.isSigned()) {
+      checkReturns(check);
+    } else if (!hasReturns && (check.isSigned() || !needsResolution(check))) {
+      resolvePositions(check);
+    }
+  }
+
+  private void checkReturns(T check) {
+    check.state = State.CHECKING_RETURNS;
+    returnChecker.checkReturns(
+        check.request,
+        check::isResultNeeded,
+        mismatch -> {
+          if (mismatch.isPresent()) {
+            check.returnMismatch = mismatch.get();
+            check.state =
+                mismatch.get().cause() == ReturnChecker.Cause.MISSTATEMENT
+                    ? State.INVALID
+                    : State.UNDECIDED;
+          } else {
+            resolvePositions(check);
+          }
+          notifyListeners(List.of(check));
+        });
+  }
+
+  private static boolean needsResolution(RequestCheck check) {
+    return check.lookupComplete && TransferIdIndex.hasUnresolved(check.getPositions());
   }
 
   private void resolvePositions(T check) {
+    if (!needsResolution(check)) {
+      finishLookup(check);
+      return;
+    }
     check.state = State.RESOLVING;
     index.resolvePositions(
         check.keys,
         check.getPositions(),
         check::isResultNeeded,
         () -> {
-          check.state = State.VALID;
           finishLookup(check);
           notifyListeners(List.of(check));
         });
@@ -276,6 +307,7 @@ public final class RequestChecker<T extends RequestCheck> {
 
   /** An incomplete look-up still tells which IDs are known to be duplicates. */
   private static void finishLookup(RequestCheck check) {
+    check.state = State.CHECKED;
     long[] positions = check.getPositions();
     for (int keyIndex = 0; keyIndex < positions.length; keyIndex++) {
       if (TransferIdIndex.isUnresolved(positions[keyIndex])) {
@@ -283,5 +315,9 @@ public final class RequestChecker<T extends RequestCheck> {
         positions[keyIndex] = TransferIdIndex.ABSENT;
       }
     }
+  }
+
+  private void notifyListeners(List<T> checks) {
+    listeners.forEach(listener -> listener.accept(checks));
   }
 }

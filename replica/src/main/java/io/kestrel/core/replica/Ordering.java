@@ -21,9 +21,9 @@ import io.kestrel.core.exchange.BatchExchange;
 import io.kestrel.core.failover.CoordinatorMonitor;
 import io.kestrel.core.failover.LeaderMonitor;
 import io.kestrel.core.merge.ImportRules;
+import io.kestrel.core.pool.BundleContext;
 import io.kestrel.core.pool.PendingRequest;
 import io.kestrel.core.pool.RequestPool;
-import io.kestrel.core.pool.RequestRouter;
 import io.kestrel.core.proposal.BatchBuilder;
 import io.kestrel.core.proposal.BatchPacer;
 import io.kestrel.core.proposal.BatchRateLimit;
@@ -40,7 +40,6 @@ import io.kestrel.core.stage.CutResult;
 import io.kestrel.core.store.EpochKeys;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.store.TransferIdIndex;
-import io.kestrel.core.verification.CheckerSelection;
 import io.kestrel.core.verification.ClusterCoverage;
 import io.kestrel.core.verification.RequestAttestations;
 import io.kestrel.core.verification.RequestChecker;
@@ -71,7 +70,7 @@ final class Ordering {
   private final ReplicatedState state;
   private final ClusterCoverage clusterCoverage;
   private final RequestChecker<PendingRequest> checker;
-  private final CheckerSelection checkers;
+
   private final DayGate dayGate;
 
   Ordering(
@@ -114,14 +113,7 @@ final class Ordering {
     evidence =
         new EvidenceRecorder(storage.evidence(), environment.workers(), environment.diagnostics());
     pacer = new BatchPacer(settings, directory);
-    checkers = new CheckerSelection(chains, directory, settings, environment.workers());
-    attestations =
-        new RequestAttestations(
-            checkers,
-            clusterCoverage,
-            directory,
-            () -> pacer.getIntervalNanos() - pacer.getBaseIntervalNanos(),
-            environment);
+    attestations = new RequestAttestations(clusterCoverage, directory);
     checker =
         new RequestChecker<>(
             signing,
@@ -211,28 +203,26 @@ final class Ordering {
   }
 
   private RequestPool createRequestPool() {
-    RequestRouter router =
-        new RequestRouter(
+    BundleContext context =
+        new BundleContext(
+            signing,
             state.directory,
             this::findLeader,
-            checkers,
+            epochKeys::findSigningKey,
+            state.budgets,
             pacer::getIntervalNanos,
             pacer::getRequestIntervalNanos,
-            settings,
-            environment.network(),
-            environment.scheduler());
+            environment);
     return new RequestPool(
-        state.directory.getIdentityKey(),
         checker,
         state.chains,
         state.views,
         new AdmissionPolicy(settings.clusterId(), state.views, environment.scheduler()),
         availability,
-        router,
+        context,
         new MajorityClock(state.chains, state.clock, regionClocks, environment.scheduler()),
         pacer::getExtraDelayNanos,
-        settings,
-        environment);
+        settings);
   }
 
   private LocalAgreement createAgreement(BatchFetcher fetcher) {

@@ -138,7 +138,14 @@ final class OrderingStage {
         Senders.OWN_CLUSTER,
         dropDuringLogBacklog(ownChain.agreement::onMessage));
     dispatcher.addRoute(
-        StageId.ORDERING, Topic.REQUESTS, Senders.OWN_CLUSTER, ownChain.requests::onMessage);
+        StageId.ORDERING, Topic.REQUESTS, Senders.OWN_CLUSTER, ownChain.requests::onBundle);
+    dispatcher.addRoute(
+        StageId.ORDERING,
+        Topic.BUNDLE_ATTESTATIONS,
+        Senders.OWN_CLUSTER,
+        ownChain.requests::onAttestation);
+    dispatcher.addRoute(
+        StageId.ORDERING, Topic.BUNDLE_PROOFS, Senders.OWN_CLUSTER, ownChain.requests::onProof);
     dispatcher.addRoute(
         StageId.ORDERING,
         Topic.CONTROL_RECORDS,

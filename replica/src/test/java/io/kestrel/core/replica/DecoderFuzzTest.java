@@ -13,6 +13,8 @@ import io.kestrel.core.execution.snapshot.Snapshot;
 import io.kestrel.core.pool.RequestBundle;
 import io.kestrel.core.sync.message.SyncFrame;
 import io.kestrel.core.verification.Attestation;
+import io.kestrel.core.verification.BundleAttestation;
+import io.kestrel.core.verification.BundleProof;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.evidence.Accusation;
@@ -33,6 +35,8 @@ class DecoderFuzzTest {
           bytes -> ByteReader.decode(bytes, ControlMessage::decode),
           bytes -> ByteReader.decode(bytes, CheckpointMessage::decode),
           bytes -> ByteReader.decode(bytes, Attestation::decode),
+          bytes -> ByteReader.decode(bytes, BundleAttestation::decode),
+          bytes -> ByteReader.decode(bytes, BundleProof::decode),
           DecoderFuzzTest::decodeExchangeMessage,
           SyncFrame::fromBytes,
           Snapshot::fromBytes,

@@ -20,7 +20,6 @@ public record Tuning(
     long leaderTimeoutNanos,
     long orderingTimeoutNanos,
     long backfillBytesPerSecond,
-    boolean everyVoterChecks,
     ShareMechanism shareMechanism,
     WideAreaPayloads wideAreaPayloads,
     int verificationThreadCount,
@@ -39,7 +38,7 @@ public record Tuning(
   private static final long MIN_BACKFILL_BYTES_PER_SECOND = 100_000;
   private static final long MAX_BACKFILL_BYTES_PER_SECOND = 100_000_000_000L;
   private static final int MAX_THREAD_COUNT = 256;
-  private static final int MAX_DEFAULT_THREAD_COUNT = 4;
+
   private static final List<String> KEYS =
       List.of(
           "batch_interval_ms",
@@ -47,7 +46,6 @@ public record Tuning(
           "leader_timeout_ms",
           "ordering_timeout_ms",
           "backfill_bytes_per_s",
-          "every_voter_checks",
           "share_mechanism",
           "wide_area_payloads",
           "verification_threads",
@@ -57,7 +55,7 @@ public record Tuning(
     table.requireKeysAmong(KEYS);
     ReplicaSettings defaults = ReplicaSettings.createDefault(0, List.of());
     int coreCount = Runtime.getRuntime().availableProcessors();
-    int defaultThreadCount = Math.clamp(coreCount - 1, 1, MAX_DEFAULT_THREAD_COUNT);
+    int defaultThreadCount = Math.min(coreCount, MAX_THREAD_COUNT);
     Tuning tuning =
         new Tuning(
             parseNanos(
@@ -82,9 +80,6 @@ public record Tuning(
                     defaults.backfillBytesPerSecond(),
                     rate ->
                         rate.getLong(MIN_BACKFILL_BYTES_PER_SECOND, MAX_BACKFILL_BYTES_PER_SECOND)),
-            table
-                .getChild("every_voter_checks")
-                .readOrDefault(defaults.everyVoterChecks(), TomlValue::getBoolean),
             table
                 .getChild("share_mechanism")
                 .readOrDefault(
@@ -138,7 +133,6 @@ public record Tuning(
         leaderTimeoutNanos,
         orderingTimeoutNanos,
         backfillBytesPerSecond,
-        everyVoterChecks,
         shareMechanism,
         wideAreaPayloads);
   }

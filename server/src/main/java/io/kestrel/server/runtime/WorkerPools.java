@@ -25,6 +25,7 @@ public final class WorkerPools implements AutoCloseable {
 
   public WorkerPools(int verificationThreadCount) {
     addPool(Pool.VERIFICATION, verificationThreadCount);
+    addPool(Pool.LOOKUPS, verificationThreadCount);
     addPool(Pool.CERTIFICATES, CERTIFICATE_THREAD_COUNT);
     addPool(Pool.READS, READ_THREAD_COUNT);
     addPool(Pool.CLIENT_READS, READ_THREAD_COUNT);

@@ -9,7 +9,7 @@ final class ProtocolMismatchException extends SSLException {
   ProtocolMismatchException() {
     super(
         ("protocol mismatch: the peer lacks peer protocol version=%d, which began with Kestrel"
-                + " 0.4.0; run the same release on every replica, and check that the address is a"
+                + " 0.6.0; run the same release on every replica, and check that the address is a"
                 + " peer address")
             .formatted(TrafficClass.PROTOCOL_VERSION));
   }

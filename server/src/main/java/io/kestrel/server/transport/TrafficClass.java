@@ -14,7 +14,7 @@ enum TrafficClass {
   TUNNEL("kestrel-tunnel");
 
   /** Increment this in a release that changes any peer message. */
-  static final int PROTOCOL_VERSION = 3;
+  static final int PROTOCOL_VERSION = 4;
 
   private final String protocolName;
 

@@ -231,10 +231,10 @@ class NettyNetworkTest {
   void refusesAnotherProtocolVersion() throws Exception {
     TestPeer receiver = startPeer();
 
-    Channel channel = writeRawBytes(startPeer(), receiver, "kestrel-ordering/2", new byte[4]);
+    Channel channel = writeRawBytes(startPeer(), receiver, "kestrel-ordering/3", new byte[4]);
 
     assertThat(receiver.diagnostics.awaitEvent("peer_handshake_failed"))
-        .contains("protocol mismatch", "version=3");
+        .contains("protocol mismatch", "version=4", "0.6.0");
     waitUntil(() -> !channel.isOpen());
   }
 
@@ -258,8 +258,8 @@ class NettyNetworkTest {
           """
           true  | 0x00500001 | messageBytes=5242881, expected at most 5242880
           false | 0x00000401 | messageBytes=1025, expected at most 1024
-          true  | 0x7f000000 | topic=127, expected a topic of kestrel-ordering/3
-          true  | 0x06000001 | topic=6, expected a topic of kestrel-ordering/3
+          true  | 0x7f000000 | topic=127, expected a topic of kestrel-ordering/4
+          true  | 0x06000001 | topic=6, expected a topic of kestrel-ordering/4
           """)
   void closesConnectionOnInvalidFrame(boolean isKnownPeer, int header, String expectedError)
       throws Exception {
@@ -267,7 +267,7 @@ class NettyNetworkTest {
     TestPeer sender = isKnownPeer ? startPeerKnownTo(receiver) : startPeer();
     byte[] frame = ByteBuffer.allocate(8).putInt(header).array();
 
-    Channel channel = writeRawBytes(sender, receiver, "kestrel-ordering/3", frame);
+    Channel channel = writeRawBytes(sender, receiver, "kestrel-ordering/4", frame);
 
     assertThat(receiver.diagnostics.awaitEvent("peer_frame_invalid")).contains(expectedError);
     waitUntil(() -> !channel.isOpen());
@@ -351,7 +351,7 @@ class NettyNetworkTest {
     int messageCount = 2 * UnknownPeerThrottle.MAX_MESSAGES_PER_TICK;
     byte[] emptyFrames = new byte[messageCount * FrameFormat.HEADER_BYTES];
 
-    writeRawBytes(startPeer(), receiver, "kestrel-ordering/3", emptyFrames);
+    writeRawBytes(startPeer(), receiver, "kestrel-ordering/4", emptyFrames);
     receiver.diagnostics.awaitEvent("unknown_peer_throttled");
     for (int count = 0; count < messageCount; count++) {
       knownSender.send(receiver, Topic.SYNC);
@@ -415,7 +415,7 @@ class NettyNetworkTest {
 
   /** Sends more than the queue and the sockets hold, on a connection that is not read. */
   private static void fillSendQueue(TestPeer replica, TestPeer stalledPeer) throws Exception {
-    writeRawBytes(stalledPeer, replica, "kestrel-ordering/3", new byte[FrameFormat.HEADER_BYTES])
+    writeRawBytes(stalledPeer, replica, "kestrel-ordering/4", new byte[FrameFormat.HEADER_BYTES])
         .config()
         .setAutoRead(false);
     takeNext(replica.connected);
@@ -429,7 +429,7 @@ class NettyNetworkTest {
   @Test
   void resumesThrottledUnknownPeerInLaterTick() throws Exception {
     TestPeer receiver = startPeer();
-    Channel channel = writeRawBytes(startPeer(), receiver, "kestrel-ordering/3", new byte[1 << 16]);
+    Channel channel = writeRawBytes(startPeer(), receiver, "kestrel-ordering/4", new byte[1 << 16]);
     receiver.diagnostics.awaitEvent("unknown_peer_throttled");
     byte[] frame = ByteBuffer.allocate(4).putInt(FrameFormat.encodeHeader(Topic.SYNC, 0)).array();
 

@@ -61,7 +61,7 @@ final class CensoringNetwork extends LyingNetwork {
       List<Request> requests = new ArrayList<>(bundle.requests());
       if (requests.removeIf(request -> request.getHeader().bankId() % 2 == 0)) {
         countAttempt.run();
-        return List.of(new RequestBundle(requests, bundle.checked()).toBytes());
+        return List.of(new RequestBundle(requests, bundle.verify(), bundle.spread()).toBytes());
       }
     }
     return List.of(message);

@@ -13,10 +13,10 @@ import io.kestrel.core.pool.RequestBundle;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.verification.Attestation;
+import io.kestrel.core.verification.BundleProof;
 import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.CertifiedBatch;
 import io.kestrel.protocol.batch.Complaint;
-import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.Hash;
@@ -35,8 +35,7 @@ import org.jspecify.annotations.Nullable;
  * The {@code forge} behavior. As leader, the replica proposes invalid batches and tries to certify
  * them. As follower, it attests and votes for every proposal. In every role it claims false heights
  * and times, and adds to its statuses forged certified batches, requests, complaints, certificates
- * and messages of far-future rounds. Each receiver of its bundles gets the bundle, nothing, or a
- * forgery.
+ * and messages of far-future rounds. {@link ForgingVerifier} has its lies about bundles.
  */
 final class ForgingNetwork extends LyingNetwork {
   private static final int STATUSES_PER_FORGERY = 4;
@@ -46,6 +45,7 @@ final class ForgingNetwork extends LyingNetwork {
   private final ReplicaObserver observer;
   private final RandomGenerator random;
   private final BatchForger forger;
+  private final ForgingVerifier verifier;
   private @Nullable SubstituteRound substitute;
 
   ForgingNetwork(
@@ -59,12 +59,16 @@ final class ForgingNetwork extends LyingNetwork {
     this.observer = observer;
     this.random = random;
     this.forger = new BatchForger(observer, random);
+    this.verifier = new ForgingVerifier(observer, random);
   }
 
   @Override
   List<byte[]> rewriteMessage(PublicKey peer, Topic topic, byte[] message) {
-    if (topic == Topic.REQUESTS) {
-      return rewriteBundle(message);
+    if (topic == Topic.REQUESTS || topic == Topic.BUNDLE_ATTESTATIONS) {
+      countAttempt.run();
+      return topic == Topic.REQUESTS
+          ? verifier.rewriteBundle(message)
+          : verifier.rewriteAttestation(message);
     }
     VoterKey key =
         topic == Topic.AGREEMENT || topic == Topic.EXCHANGE ? observer.findVoterKey() : null;
@@ -108,6 +112,11 @@ final class ForgingNetwork extends LyingNetwork {
 
   @Override
   List<byte[]> rewriteReceivedMessage(PublicKey peer, Topic topic, byte[] message) {
+    VoterKey key = topic == Topic.REQUESTS ? observer.findVoterKey() : null;
+    if (key != null) {
+      // A colluder may have forged the bundle.
+      broadcastDirectly(key, Topic.BUNDLE_ATTESTATIONS, ForgingVerifier.attestBundle(key, message));
+    }
     AgreementMessage received = decodeAgreement(topic, message);
     if (received instanceof Proposal proposal) {
       supportProposal(proposal);
@@ -117,18 +126,6 @@ final class ForgingNetwork extends LyingNetwork {
             && received instanceof VoteMessage vote
             && substitute.collectVote(peer, vote);
     return collected ? List.of() : List.of(message);
-  }
-
-  /** Claims that every voter gets the bundle. A forgery has the digest of the genuine request. */
-  private List<byte[]> rewriteBundle(byte[] message) {
-    RequestBundle bundle = ByteReader.decode(message, RequestBundle::decode);
-    byte[] spread = new RequestBundle(bundle.requests(), bundle.checked(), true).toBytes();
-    int variant = random.nextInt(3);
-    if (variant == 1) {
-      spread[bundle.requests().getFirst().getTransferOffset(0)] ^= 1;
-    }
-    countAttempt.run();
-    return variant == 0 ? List.of() : List.of(spread);
   }
 
   /** Attests and votes for a proposal without checking it, since a colluder may have forged it. */
@@ -155,6 +152,7 @@ final class ForgingNetwork extends LyingNetwork {
     if (substitute == null || !substitute.getRound().equals(proposal.round())) {
       Batch forged = forger.forgeProposal(key, proposal.batch());
       broadcastDirectly(key, Topic.ATTESTATIONS, new Attestation(forged.getHeaderHash()));
+      verifier.sendFalseProof(key, forged, (topic, lie) -> broadcastDirectly(key, topic, lie));
       substitute =
           new SubstituteRound(
               key,
@@ -202,10 +200,14 @@ final class ForgingNetwork extends LyingNetwork {
         new ControlMessage(List.of(), List.of(complaint), List.of()).toBytes());
     Request recorded = observer.findCertifiedRequest();
     if (recorded != null) {
+      RequestBundle bundle =
+          new RequestBundle(
+              List.of(recorded, forger.forgeRequest(key, recorded)), true, random.nextBoolean());
+      sendDirectly(peer, Topic.REQUESTS, bundle.toBytes());
       sendDirectly(
           peer,
-          Topic.REQUESTS,
-          new RequestBundle(List.of(recorded, forger.forgeRequest(key, recorded)), true).toBytes());
+          Topic.BUNDLE_PROOFS,
+          verifier.forgeProof(key, BundleProof.Purpose.OVERDUE, Hash.ZERO, bundle).toBytes());
     }
   }
 

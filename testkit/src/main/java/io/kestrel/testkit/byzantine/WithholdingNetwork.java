@@ -17,8 +17,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * The {@code withhold} behavior. The replica keeps announcing its heights, but gives about half of
- * its peers no commit certificate, locked batch, certified batch, subscription, attestation or
- * checkpoint signature. It selects other peers every few seconds.
+ * its peers no commit certificate, locked batch, certified batch, subscription, bundle, attestation
+ * or checkpoint signature. It selects other peers every few seconds.
  */
 final class WithholdingNetwork extends LyingNetwork {
   private static final long SELECTION_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(4);
@@ -58,6 +58,9 @@ final class WithholdingNetwork extends LyingNetwork {
       case null, default ->
           topic == Topic.CHECKPOINTS
               || topic == Topic.ATTESTATIONS
+              || topic == Topic.BUNDLE_ATTESTATIONS
+              || topic == Topic.BUNDLE_PROOFS
+              || topic == Topic.REQUESTS
               || exchange instanceof ExchangeMessage.BatchDelivery
               || exchange instanceof ExchangeMessage.Subscribe;
     };

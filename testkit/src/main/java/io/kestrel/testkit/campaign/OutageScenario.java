@@ -78,6 +78,7 @@ public final class OutageScenario implements Scenario {
             ? SnapshotInterval.DEFAULT
             : new SnapshotInterval(8L << random.nextInt(4), 500L << random.nextInt(3));
     simulation = new Simulation(drawn.withSnapshotInterval(interval));
+    simulation.setCheckCostFactor(seed % 4 == 3 ? 2_000 : 1);
     diagnostics = simulation.getLog().createDiagnostics("scenario");
     clusterIds = simulation.getGenesis().getTopology().clusterIds();
   }

@@ -17,7 +17,6 @@ record RandomSettings(RandomGenerator random) {
     return SimulationSettings.create(seed, voterCounts)
         .withEngineNames(drawEngineNames(voterCounts.length))
         .withPayloads(drawPayloads(voterCounts.length))
-        .withEveryVoterChecks(random.nextInt(8) == 0)
         .withBatchInterval(Duration.ofMillis(10L << random.nextInt(4)));
   }
 

@@ -69,6 +69,8 @@ public final class RotationScenario implements Scenario {
     String engineName = AgreementEngines.NAMES.get(random.nextInt(AgreementEngines.NAMES.size()));
     simulation =
         new Simulation(SimulationSettings.create(seed, voterCounts).withEngineName(engineName));
+    // Every request then needs attestations, which each change of epoch voids.
+    simulation.setCheckCostFactor(seed % 2 == 0 ? 2_000 : 1);
   }
 
   @Override

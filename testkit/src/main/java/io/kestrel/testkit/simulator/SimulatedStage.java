@@ -139,7 +139,7 @@ public final class SimulatedStage implements Scheduler, Workers, Executor {
     process.checkConfinement(stage);
     long maxNanos =
         switch (pool) {
-          case VERIFICATION, CERTIFICATES -> MAX_VERIFICATION_NANOS;
+          case VERIFICATION, LOOKUPS, CERTIFICATES -> MAX_VERIFICATION_NANOS;
           case READS, CLIENT_READS -> MAX_READ_NANOS;
           case MAINTENANCE, ARCHIVE_READS, ARCHIVE_MAINTENANCE, ARCHIVE_PROBES ->
               MAX_MAINTENANCE_NANOS;

@@ -453,7 +453,6 @@ public final class Simulation {
         failoverTimeout == null ? defaults.leaderTimeoutNanos() : failoverTimeout.toNanos(),
         failoverTimeout == null ? defaults.orderingTimeoutNanos() : failoverTimeout.toNanos(),
         defaults.backfillBytesPerSecond(),
-        settings.everyVoterChecks(),
         shareMechanism,
         settings.getPayloads(clusterId));
   }

@@ -22,8 +22,7 @@ public record SimulationSettings(
     List<String> engineNames,
     SnapshotInterval snapshotInterval,
     Duration batchInterval,
-    List<WideAreaPayloads> payloads,
-    boolean everyVoterChecks) {
+    List<WideAreaPayloads> payloads) {
   private static final List<String> REGIONS =
       List.of("frankfurt", "singapore", "sao-paulo", "lagos", "sydney");
 
@@ -40,8 +39,7 @@ public record SimulationSettings(
         List.of(AgreementEngines.DEFAULT_NAME),
         new SnapshotInterval(200, 4_000),
         Duration.ofNanos(ReplicaSettings.createDefault(0, List.of()).batchIntervalNanos()),
-        List.of(WideAreaPayloads.ONE_COPY),
-        false);
+        List.of(WideAreaPayloads.ONE_COPY));
   }
 
   public String getEngineName(int clusterId) {
@@ -54,18 +52,7 @@ public record SimulationSettings(
 
   public SimulationSettings withPayloads(List<WideAreaPayloads> settings) {
     return new SimulationSettings(
-        seed,
-        voterCounts,
-        engineNames,
-        snapshotInterval,
-        batchInterval,
-        settings,
-        everyVoterChecks);
-  }
-
-  public SimulationSettings withEveryVoterChecks(boolean enabled) {
-    return new SimulationSettings(
-        seed, voterCounts, engineNames, snapshotInterval, batchInterval, payloads, enabled);
+        seed, voterCounts, engineNames, snapshotInterval, batchInterval, settings);
   }
 
   public SimulationSettings withEngineName(String name) {
@@ -74,16 +61,16 @@ public record SimulationSettings(
 
   public SimulationSettings withEngineNames(List<String> names) {
     return new SimulationSettings(
-        seed, voterCounts, names, snapshotInterval, batchInterval, payloads, everyVoterChecks);
+        seed, voterCounts, names, snapshotInterval, batchInterval, payloads);
   }
 
   public SimulationSettings withSnapshotInterval(SnapshotInterval interval) {
     return new SimulationSettings(
-        seed, voterCounts, engineNames, interval, batchInterval, payloads, everyVoterChecks);
+        seed, voterCounts, engineNames, interval, batchInterval, payloads);
   }
 
   public SimulationSettings withBatchInterval(Duration interval) {
     return new SimulationSettings(
-        seed, voterCounts, engineNames, snapshotInterval, interval, payloads, everyVoterChecks);
+        seed, voterCounts, engineNames, snapshotInterval, interval, payloads);
   }
 }

@@ -9,6 +9,7 @@ import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.PositionRange;
 import io.kestrel.core.sync.message.SyncFrame;
 import io.kestrel.core.sync.message.SyncRequest;
+import io.kestrel.core.verification.Attestation;
 import io.kestrel.protocol.batch.Batch;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.codec.ByteReader;
@@ -200,14 +201,14 @@ class PeerMessageFuzzTest {
         simulation.getBanks().submit(0, payment.withAction(new Action.Reservation(deadlineMillis)));
   }
 
-  /** Only a liar that checks for its leader attests, so every cluster gets large requests. */
+  /** Only large bundles are attested, so every cluster gets large requests. */
   private void submitLargeRequests() {
     for (int count = 0; count < 600; count++) {
       var _ = simulation.getBanks().submitNew(SimulatedBanks.getFirstBankId(count % 3));
     }
   }
 
-  /** A voter that is up to date sends no bulk request by itself. */
+  /** A voter that is up to date sends no bulk request, and is asked to attest no proposal. */
   private void requestBulkData(ScriptedLiar liar) {
     SimulatedReplica first = simulation.getReplicas().getFirst();
     long size = first.getReplica().getLedger().getSize();
@@ -217,6 +218,8 @@ class PeerMessageFuzzTest {
             new SyncRequest.GetEntries(new PositionRange(0, size), size));
     for (SimulatedReplica replica : simulation.getReplicas()) {
       PublicKey peer = replica.getMember().identityKey();
+      addMutatedCopies(Topic.ATTESTATIONS, new Attestation(Hash.ZERO).toBytes())
+          .forEach(message -> liar.send(peer, Topic.ATTESTATIONS, message));
       for (SyncRequest request : requests) {
         addMutatedCopies(Topic.BULK_SYNC, new SyncFrame(1, request).toBytes())
             .forEach(message -> liar.send(peer, Topic.BULK_SYNC, message));

@@ -39,6 +39,7 @@ final class MutationCatalog {
             IdentityMutations.listMutations(),
             BankMoveMutations.listMutations(),
             OrderingViewMutations.listMutations(),
+            BundleMutations.listMutations(),
             ApiStageMutations.listMutations(),
             ExecutionStageMutations.listMutations(),
             listSavedDataMutations(),
@@ -359,8 +360,8 @@ long getAcceptedHeight(int clusterId, CutId term) {
         new Mutation(
             "bank signature not verified",
             "core.verification.RequestChecker",
-            "check.request.isSignedBy(signing, check.bankKey)",
-            "true",
+            "!check.request.isSignedBy(signing, check.bankKey)",
+            "false",
             createProposalDetector("FORGED_BANK_SIGNATURE"),
             "P7: .* which no bank signed"),
         new Mutation(
@@ -368,8 +369,8 @@ long getAcceptedHeight(int clusterId, CutId term) {
             "core.verification.RequestAttestations",
             "attesterCount >= configuration.getWeakQuorumSize()",
             "attesterCount >= configuration.getFaultTolerance()",
-            createProposalDetector("FORGED_BANK_SIGNATURE_IN_LARGE_BATCH"),
-            "P7: .* which no bank signed"),
+            createProposalDetector("REVOKED_KEY"),
+            "votes for the invalid batch"),
         new Mutation(
             "duplicate check skips the index",
             "core.pool.PendingRequest",

@@ -44,8 +44,8 @@ final class SettlementMutations {
         new Mutation(
             "settlement: voters do not check returns",
             "core.verification.RequestChecker",
-            "!ReturnChecker.hasReturns(check.request)",
-            "true",
+            "ReturnChecker.hasReturns(check.request)",
+            "false",
             SEEDS,
             "returns more than its original paid|the returned amount is"),
         new Mutation(

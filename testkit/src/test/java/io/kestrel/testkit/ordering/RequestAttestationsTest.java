@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.core.chain.PeerDirectory;
 import io.kestrel.core.runtime.Environment;
-import io.kestrel.core.runtime.ReplicaSettings;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.verification.Attestation;
-import io.kestrel.core.verification.CheckerSelection;
 import io.kestrel.core.verification.ClusterCoverage;
 import io.kestrel.core.verification.RequestAttestations;
 import io.kestrel.protocol.crypto.Hash;
@@ -35,8 +33,7 @@ class RequestAttestationsTest {
     RequestAttestations attestations = createAttestations();
     attestations.setChangeListener(() -> resumptionCount++);
     var _ =
-        attestations.createCheck(
-            proposalHash, List.of(), configuration, getVoterKey(1), new UndecidedCheck());
+        attestations.createCheck(proposalHash, configuration, getVoterKey(1), new UndecidedCheck());
 
     for (int count = 0; count < 100; count++) {
       for (Hash hash : List.of(proposalHash, configuration.computeHash())) {
@@ -69,13 +66,9 @@ class RequestAttestationsTest {
     PeerDirectory directory =
         new PeerDirectory(getVoterKey(0), harness.chains, harness.views, scheduler);
     return new RequestAttestations(
-        new CheckerSelection(
-            harness.chains, directory, ReplicaSettings.createDefault(0, List.of()), workers),
         new ClusterCoverage(
             harness.chains, directory, () -> true, () -> Long.MAX_VALUE, environment),
-        directory,
-        () -> 0,
-        environment);
+        directory);
   }
 
   private static final class UndecidedCheck implements RequestAttestations.OwnCheck {

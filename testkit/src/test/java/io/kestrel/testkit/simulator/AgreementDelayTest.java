@@ -19,10 +19,10 @@ class AgreementDelayTest {
 
   private long proposalCount;
 
-  /** The delays are: proposal, attestation, prepare vote, certificate, commit vote. */
+  /** The delays are: proposal, prepare vote, certificate, commit vote. */
   @Test
-  void agreementTakesFiveMessageDelays() {
-    assertDelayCount(startSimulation(), 5);
+  void agreementTakesFourMessageDelays() {
+    assertDelayCount(startSimulation(), 4);
   }
 
   private void assertDelayCount(Simulation simulation, int expectedDelayCount) {

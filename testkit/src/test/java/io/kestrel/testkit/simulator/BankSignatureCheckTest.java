@@ -2,90 +2,133 @@ package io.kestrel.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kestrel.client.BankClient;
-import io.kestrel.client.ClientSettings;
-import io.kestrel.client.Outcome;
-import io.kestrel.client.Signer;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.ReplicaStorage;
-import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.server.ServerHooks;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Which of seven voters verify the banks' signatures. Voter 0 leads. */
+/** Which of seven voters verify the banks' signatures. Voter 0 leads, and voter 1 receives. */
 class BankSignatureCheckTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
   private static final int VOTER_COUNT = 7;
+  private static final int RECEIVER = 1;
   private static final int BURST_COUNT = 10;
   private static final int REQUESTS_PER_BURST = 200;
+  private static final int REQUEST_COUNT = BURST_COUNT * REQUESTS_PER_BURST;
   private static final int BANK_ID = 0;
 
   private final Simulation simulation = new Simulation(SimulationSettings.create(1, VOTER_COUNT));
   private final List<CountingScheme> schemes = new ArrayList<>();
-  private final Set<PublicKey> relayReceivers = new HashSet<>();
+  private LossRule lossRule = (_, _, _) -> false;
 
-  @Test
-  void onlyTheLeaderAndFOtherVotersCheck() {
-    assertThat(listCheckingVoters(List.of())).containsExactly(0, 1, 2);
-    assertThat(simulation.getLog().getCount("spare_check_started")).isZero();
-    assertThat(relayReceivers).hasSize(2);
+  private interface LossRule {
+    boolean isLost(int senderIndex, int receiverIndex, Topic topic);
   }
 
   @Test
-  void spareAttestsForASilentCheckerBeforeTheOthersTimeOut() {
-    assertThat(listCheckingVoters(List.of(1))).containsExactly(0, 1, 2, 3);
+  void receiverAndFOthersVerifyAndTheLeaderDoesNot() {
+    saveRequests();
+
+    assertThat(listCheckingVoters()).containsExactly(1, 2, 3);
+    assertThat(countChecks()).isLessThan(3L * REQUEST_COUNT + 100);
     assertThat(simulation.getLog().getCount("attestation_timeout")).isZero();
-    assertThat(relayReceivers).hasSize(3);
+    assertThat(simulation.getLog().getCount("whole_proposal_queried")).isZero();
   }
 
-  /** Saves the requests, and returns the voters that verified at least half as many signatures. */
-  private List<Integer> listCheckingVoters(List<Integer> silentVoters) {
+  @Test
+  void silentVerifierIsAvoidedAfterOneBurst() {
+    lossRule = (sender, _, topic) -> sender == 2 && topic == Topic.BUNDLE_ATTESTATIONS;
+
+    List<Duration> durations = saveRequests();
+
+    assertThat(listCheckingVoters()).containsExactly(1, 3, 4);
+    assertThat(countChecks()).isLessThan(3L * REQUEST_COUNT + 3 * REQUESTS_PER_BURST);
+    assertPrompt(durations);
+  }
+
+  @Test
+  void verifierThatAttestsOnlyToTheReceiverDelaysOneBurst() {
+    lossRule =
+        (sender, receiver, topic) ->
+            sender == 2 && receiver == 0 && topic == Topic.BUNDLE_ATTESTATIONS;
+
+    assertPrompt(saveRequests());
+    assertThat(listCheckingVoters()).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void votersFetchWithheldBundlesInsteadOfVerifyingThem() {
+    lossRule =
+        (sender, receiver, topic) -> sender == RECEIVER && receiver > 3 && topic == Topic.REQUESTS;
+
+    assertPrompt(saveRequests());
+    assertThat(listCheckingVoters()).containsExactly(1, 2, 3);
+    assertThat(simulation.getLog().getCount("bundle_fetch_started")).isPositive();
+  }
+
+  @Test
+  void bundlesThatAreWithheldFromTheLeaderDoNotDeposeIt() {
+    lossRule =
+        (sender, receiver, topic) -> sender == RECEIVER && receiver == 0 && topic == Topic.REQUESTS;
+
+    saveRequests();
+
+    assertThat(simulation.getLog().getCount("bundle_overdue")).isPositive();
+  }
+
+  private static void assertPrompt(List<Duration> durations) {
+    assertThat(durations.subList(1, BURST_COUNT)).allMatch(duration -> duration.toMillis() < 100);
+  }
+
+  /** Returns how long each burst took. No burst may change the leader. */
+  private List<Duration> saveRequests() {
     for (int voter = 0; voter < VOTER_COUNT; voter++) {
-      simulation.getReplicas(0).get(voter).setHooks(createHooks(silentVoters.contains(voter)));
+      simulation.getReplicas(0).get(voter).setHooks(createHooks(voter));
     }
     simulation.start().getBanks().awaitReceipts(List.of(0), TIMEOUT);
-    BankClient bank =
-        simulation
-            .openConnection("bank", 0, ClientSettings.DEFAULT.withMaxTransfersPerRequest(1))
-            .openBank(
-                BANK_ID,
-                0,
-                Signer.create(
-                    FastSignatureScheme.INSTANCE, simulation.getKeys().getBankKey(BANK_ID)));
+    FrameClient client =
+        new FrameClient(simulation, simulation.getReplicas(0).get(RECEIVER))
+            .authenticateBank(BANK_ID);
+    List<Duration> durations = new ArrayList<>();
     for (int burst = 0; burst < BURST_COUNT; burst++) {
-      List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
-      while (outcomes.size() < REQUESTS_PER_BURST) {
+      long startNanos = simulation.getEvents().getNowNanos();
+      List<Long> callIds = new ArrayList<>();
+      while (callIds.size() < REQUESTS_PER_BURST) {
         Transfer transfer = simulation.getBanks().createTransfer(BANK_ID);
         simulation.getBanks().recordSigned(transfer);
-        outcomes.add(bank.submit(transfer));
+        callIds.add(client.submit(BANK_ID, List.of(transfer)));
       }
-      for (CompletableFuture<Outcome> outcome : outcomes) {
-        assertThat(simulation.await("an outcome", outcome, TIMEOUT))
-            .isInstanceOf(Outcome.Saved.class);
-      }
+      callIds.forEach(callId -> assertThat(client.awaitReceipts(callId, 1)).hasSize(1));
+      durations.add(Duration.ofNanos(simulation.getEvents().getNowNanos() - startNanos));
     }
+    assertThat(simulation.getLog().getCount("view_changed")).isZero();
+    return durations;
+  }
+
+  private long countChecks() {
+    return schemes.stream().mapToLong(CountingScheme::getRequestVerificationCount).sum();
+  }
+
+  /** Returns the voters that have verified at least a quarter of the requests. */
+  private List<Integer> listCheckingVoters() {
     return IntStream.range(0, VOTER_COUNT)
-        .filter(
-            voter ->
-                schemes.get(voter).getVerificationCount() >= BURST_COUNT * REQUESTS_PER_BURST / 2)
+        .filter(voter -> schemes.get(voter).getRequestVerificationCount() >= REQUEST_COUNT / 4)
         .boxed()
         .toList();
   }
 
-  private ServerHooks createHooks(boolean dropsAttestations) {
+  private ServerHooks createHooks(int voterIndex) {
     CountingScheme scheme = new CountingScheme(FastSignatureScheme.INSTANCE);
-    boolean isLeader = schemes.isEmpty();
     schemes.add(scheme);
+    Configuration configuration = simulation.getGenesis().getConfigurations().getFirst();
     return new ServerHooks() {
       @Override
       public Environment decorateEnvironment(Environment environment, ReplicaStorage storage) {
@@ -93,10 +136,7 @@ class BankSignatureCheckTest {
             new InterceptedNetwork(
                 environment.network(),
                 (peer, topic, message) -> {
-                  if (isLeader && topic == Topic.REQUESTS) {
-                    relayReceivers.add(peer);
-                  }
-                  if (!dropsAttestations || topic != Topic.ATTESTATIONS) {
+                  if (!lossRule.isLost(voterIndex, configuration.findVoterIndex(peer), topic)) {
                     environment.network().send(peer, topic, message);
                   }
                 });

@@ -236,7 +236,11 @@ class CertifiedRunTest extends MembershipScenario {
 
     long requestCount = getEventCount("id_blocks_requested");
 
+    // Any other receiver answers a retry itself.
+    FrameClient client = new FrameClient(simulation, returning).authenticateBank(BANK_ID);
+
     for (int count = 0; count < 10; count++) {
+      var _ = client.submit(BANK_ID, List.of(missed.getTransfer()));
       var _ = simulation.getBanks().submit(BANK_ID, missed.getTransfer());
       simulation.runFor(Duration.ofMillis(700));
       assertThat(

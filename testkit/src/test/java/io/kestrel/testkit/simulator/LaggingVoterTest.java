@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.core.exchange.ExchangeMessage;
 import io.kestrel.core.exchange.ExchangeMessage.BatchDelivery;
 import io.kestrel.core.exchange.ExchangeMessage.Delivery;
+import io.kestrel.core.pool.RequestBundle;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Network;
 import io.kestrel.core.runtime.Topic;
@@ -34,7 +35,7 @@ class LaggingVoterTest {
           SimulationSettings.create(1, 4, 7, 4, 4)
               .withSnapshotInterval(new SnapshotInterval(1_000_000, 86_400_000)));
 
-  /** It follows the leader, so it is the first checker. */
+  /** It follows the leader, so the leader names it first as a verifier. */
   private final SimulatedReplica voter = simulation.getReplicas(SINGAPORE).get(1);
 
   private final List<Message> sent = new ArrayList<>();
@@ -45,7 +46,7 @@ class LaggingVoterTest {
   @BeforeEach
   void letVoterFallBehind() {
     simulation.getReplicas().forEach(this::observeReplica);
-    simulation.start().getBanks().startTraffic(200);
+    simulation.setCheckCostFactor(2_000).start().getBanks().startTraffic(200);
     simulation.runFor(Duration.ofSeconds(1));
     var outage = simulation.getLinks().cutLinks((_, to) -> to.equals(voter.getHost()));
     simulation.runFor(Duration.ofSeconds(12));
@@ -64,7 +65,7 @@ class LaggingVoterTest {
         .extracting(BatchDelivery::delivery)
         .contains(Delivery.FETCH)
         .doesNotContain(Delivery.SPREAD);
-    assertThat(received).extracting(Message::topic).doesNotContain(Topic.REQUESTS);
+    assertThat(received).noneMatch(LaggingVoterTest::isVerificationRequest);
     assertThat(decodeMessages(sent, ExchangeMessage.Subscribe.class)).isEmpty();
   }
 
@@ -88,8 +89,8 @@ class LaggingVoterTest {
   @Test
   void checksRequestsAgainOnceItHasCaughtUp() {
     simulation.runUntil(
-        "the leader relays requests to the voter",
-        () -> received.stream().anyMatch(message -> message.topic() == Topic.REQUESTS),
+        "a receiver names the voter as a verifier",
+        () -> received.stream().anyMatch(LaggingVoterTest::isVerificationRequest),
         TIMEOUT);
   }
 
@@ -120,6 +121,11 @@ class LaggingVoterTest {
                     }));
           }
         });
+  }
+
+  private static boolean isVerificationRequest(Message message) {
+    return message.topic() == Topic.REQUESTS
+        && ByteReader.decode(message.bytes(), RequestBundle::decode).verify();
   }
 
   private static boolean isFetch(Message message) {

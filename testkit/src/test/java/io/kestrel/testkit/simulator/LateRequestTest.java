@@ -10,6 +10,8 @@ import io.kestrel.client.TransferReceipt;
 import io.kestrel.core.chain.ChainStore;
 import io.kestrel.core.deadline.MajorityClock;
 import io.kestrel.core.deadline.RegionClocks;
+import io.kestrel.core.deadline.RequestDeadlines;
+import io.kestrel.core.pool.PendingRequest;
 import io.kestrel.core.stage.StageId;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.crypto.PublicKey;
@@ -816,7 +818,11 @@ class LateRequestTest {
                 liar.getReplica(), "ordering", "ownChain", "requests", "table", "requests");
 
     for (Object pending : requests.values()) {
-      ((Collection<?>) ReviewScenario.readField(pending, "deadlines", "deadlines")).clear();
+      // A follower has not decoded them yet.
+      RequestDeadlines deadlines = new RequestDeadlines(((PendingRequest) pending).request);
+      ((Collection<?>) ReviewScenario.readField(deadlines, "deadlines")).clear();
+      ((Collection<?>) ReviewScenario.readField(deadlines, "unreadPositions")).clear();
+      ReviewScenario.getAccessibleField(pending, "deadlines").set(pending, deadlines);
     }
   }
 

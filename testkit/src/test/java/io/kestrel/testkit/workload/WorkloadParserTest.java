@@ -55,9 +55,9 @@ class WorkloadParserTest {
 
   @Test
   void passesOnOnlyAValidTuningTable() {
-    Workload workload = WorkloadParser.parseText("tuning = { every_voter_checks = true }");
+    Workload workload = WorkloadParser.parseText("tuning = { verification_threads = 2 }");
 
-    assertThat(workload.tuningTable()).isEqualTo("every_voter_checks = true\n");
+    assertThat(workload.tuningTable()).isEqualTo("verification_threads = 2\n");
     assertThatThrownBy(() -> WorkloadParser.parseText("tuning = { batch_interval_ms = 0 }"))
         .hasMessageContaining("tuning.batch_interval_ms");
   }
