@@ -12,13 +12,15 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The connections of a large region's banks to a voter that has joined or restarted. */
+/** How the banks of a large region spread their work when a voter joins, leaves or restarts. */
 class DialWindowTest extends ScriptedTestBase {
   private static final int BANK_COUNT = 40;
   private static final int LARGE_REGION_INTERVAL_MILLIS = 2_500;
   private static final Duration DIAL_WINDOW = Duration.ofSeconds(20);
 
   private final AtomicInteger joinerSessionCount = new AtomicInteger();
+  private final List<RegionConnection> connections = new ArrayList<>();
+  private boolean pushesProofs = true;
 
   @Test
   void spreadsConnectionsToJoinerAndSavesTransfersMeanwhile() {
@@ -89,6 +91,55 @@ class DialWindowTest extends ScriptedTestBase {
     assertThat(balance.freshness().isStale()).isFalse();
   }
 
+  @Test
+  void spreadsFetchesOfAProofThatNoVoterPushes() {
+    openBanks(LARGE_REGION_INTERVAL_MILLIS);
+    pushesProofs = false;
+    AtomicInteger fetchCount = new AtomicInteger();
+    for (ScriptedReplica voter : getHome().getVoters()) {
+      voter.overrideCalls(
+          call -> {
+            fetchCount.addAndGet(call.hasGetConfigurationProofs() ? 1 : 0);
+            return null;
+          });
+    }
+
+    replaceFirstVoter();
+
+    scheduler.advance(Duration.ofSeconds(2));
+    assertThat(fetchCount).hasValue(0);
+    scheduler.advance(Duration.ofMillis(1_500));
+    assertThat(fetchCount).hasValueBetween(BANK_COUNT / 4, BANK_COUNT * 3 / 4);
+    scheduler.advance(Duration.ofMillis(1_500));
+    assertThat(fetchCount).hasValue(BANK_COUNT);
+  }
+
+  @Test
+  void spreadsTheClosingOfSessionsToRemovedVoter() {
+    openBanks(LARGE_REGION_INTERVAL_MILLIS);
+    ScriptedReplica removed = getHome().getVoters().get(0);
+
+    replaceFirstVoter();
+
+    scheduler.advance(Duration.ofSeconds(1));
+    assertThat(removed.getSessionCount()).isBetween(BANK_COUNT / 4, BANK_COUNT * 3 / 4);
+    scheduler.advance(Duration.ofMillis(1_500));
+    assertThat(removed.getSessionCount()).isZero();
+  }
+
+  @Test
+  void closingTheConnectionClosesItsSessionToRemovedVoter() {
+    openBanks(LARGE_REGION_INTERVAL_MILLIS);
+    ScriptedReplica removed = getHome().getVoters().get(0);
+    replaceFirstVoter();
+    scheduler.advance(ROUND_TRIP);
+
+    connections.forEach(RegionConnection::close);
+    scheduler.advance(ROUND_TRIP);
+
+    assertThat(removed.getSessionCount()).isZero();
+  }
+
   private List<BankClient> openBanks(int pushIntervalMillis) {
     for (ScriptedReplica voter : getHome().getVoters()) {
       // The look-up of former keys needs a current read, which connects to all voters.
@@ -101,9 +152,13 @@ class DialWindowTest extends ScriptedTestBase {
                       .setState(
                           frame.getState().toBuilder().setPushIntervalMillis(pushIntervalMillis))
                       .build()
-                  : frame);
+                  : frame.hasConfigurationProofs() && frame.getCallId() == 0 && !pushesProofs
+                      ? null
+                      : frame);
     }
-    return IntStream.range(0, BANK_COUNT).mapToObj(index -> openActiveBank()).toList();
+    IntStream.range(0, BANK_COUNT)
+        .forEach(index -> connections.add(openConnection(createBuilder())));
+    return connections.stream().map(this::openActiveBank).toList();
   }
 
   private void replaceFirstVoter() {

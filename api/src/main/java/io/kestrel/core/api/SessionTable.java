@@ -225,7 +225,7 @@ final class SessionTable {
 
     @Override
     public void onFrame(ClientFrame frame) {
-      session.recordFrame(environment.scheduler().getMonotonicNanos());
+      session.recordFrame(frame, environment.scheduler().getMonotonicNanos());
       router.routeFrame(session, frame);
       if (frame.hasAuthenticate()) {
         updateHolder(session);

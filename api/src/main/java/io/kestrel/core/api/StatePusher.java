@@ -154,8 +154,11 @@ final class StatePusher {
 
   private void sendState(ClientSession session, ReplicaState current) {
     int intervalMillis = session.getIntervalTicks() * ClientService.TICK_MILLIS;
+    // A configuration proof with every voter's state would reach all banks of a large region at
+    // once. Each needs it only from the voter that it uses.
     session.outbox.send(
         ServerFrame.newBuilder()
-            .setState(current.toBuilder().setPushIntervalMillis(intervalMillis)));
+            .setState(current.toBuilder().setPushIntervalMillis(intervalMillis)),
+        /* sendsDeferredFrames= */ session.getIntervalTicks() == 1 || session.expectsEntries());
   }
 }

@@ -140,6 +140,10 @@ public final class ScriptedReplica {
     return session;
   }
 
+  public int getSessionCount() {
+    return sessions.size();
+  }
+
   List<ScriptedSession> getSessions() {
     return sessions;
   }

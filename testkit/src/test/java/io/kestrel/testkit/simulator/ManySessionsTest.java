@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.Outcome;
 import io.kestrel.protocol.api.ServerFrame;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas with enough sessions to push their state at the longest interval, and idle sessions. */
 final class ManySessionsTest extends ApiScenario {
@@ -75,6 +79,45 @@ final class ManySessionsTest extends ApiScenario {
     simulation.runFor(Duration.ofSeconds(65));
 
     assertThat(simulation.getLog().getCount("session_closed")).isZero();
+  }
+
+  @Test
+  void sendsConfigurationProofWithAStateOnlyToSessionsInUse() {
+    openSessions(simulation.getReplicas(HOME).get(1), SESSION_COUNT);
+    FrameClient idle = connect(HOME, 1).authenticateBank(1);
+    FrameClient subscriber = connect(HOME, 1).authenticateBank(1);
+    var _ = subscriber.startCall(Calls.subscribeToFeed(1));
+
+    var _ = simulation.getOperator().removeMember(simulation.getReplicas(HOME).getLast(), false);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(subscriber.listFrames(ServerFrame::hasConfigurationProofs)).hasSize(1);
+    assertThat(idle.listFrames(ServerFrame::hasConfigurationProofs)).isEmpty();
+    assertThat(idle.verifyCheckpoint(idle.makeCall(Calls.getCheckpoint()).getEntries()).epoch())
+        .isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void sdkKeepsItsLatencyWhenAVoterLeaves(int leavingIndex) {
+    List<SimulatedReplica> voters = simulation.getVoters(HOME);
+    voters.forEach(voter -> openSessions(voter, SESSION_COUNT));
+    simulation.getBanks().awaitReceipts(List.of(HOME), FrameClient.TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    var _ = simulation.getOperator().removeMember(voters.get(leavingIndex), false);
+    Deque<CompletableFuture<Outcome>> outcomes = new ArrayDeque<>();
+    for (int step = 0; step < 150; step++) {
+      outcomes.add(simulation.getBanks().submitNew(step % 2));
+      simulation.runFor(Duration.ofMillis(20));
+      if (outcomes.size() == 19) {
+        assertThat(outcomes.remove().getNow(null))
+            .as("the outcome after 380 ms, at step=%d", step)
+            .isInstanceOf(Outcome.Saved.class);
+      }
+    }
+
+    assertThat(simulation.getVoters(HOME)).hasSize(4);
   }
 
   private Outcome submitTransfer(Duration timeout) {

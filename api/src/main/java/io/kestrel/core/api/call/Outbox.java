@@ -22,6 +22,8 @@ public final class Outbox {
   /** The limit of a session whose principals are all suspended or revoked, or that has none. */
   static final int MAX_INACTIVE_UNWRITABLE_TICKS = 12;
 
+  private static final int MAX_DEFERRED_FRAME_COUNT = 4;
+
   private final FrameSink sink;
   private final Diagnostics diagnostics;
   private final Queue<ServerFrame> deferredFrames = new ArrayDeque<>(1);
@@ -45,6 +47,10 @@ public final class Outbox {
   }
 
   public void send(ServerFrame.Builder frame) {
+    send(frame, /* sendsDeferredFrames= */ true);
+  }
+
+  public void send(ServerFrame.Builder frame, boolean sendsDeferredFrames) {
     if (closed) {
       return;
     }
@@ -52,15 +58,20 @@ public final class Outbox {
     if (unreadFrameCount > MAX_UNREAD_FRAME_COUNT) {
       closeSlowConsumer();
     } else {
-      while (!deferredFrames.isEmpty()) {
+      while (sendsDeferredFrames && !deferredFrames.isEmpty()) {
         sink.send(deferredFrames.remove());
       }
       sink.send(frame.build());
     }
   }
 
-  /** Sends {@code frame} ahead of the next one, which is the next periodic state at the latest. */
+  /**
+   * Sends {@code frame} ahead of the next one. Beyond a limit, the oldest such frame is dropped.
+   */
   public void sendDeferred(ServerFrame frame) {
+    if (deferredFrames.size() == MAX_DEFERRED_FRAME_COUNT) {
+      deferredFrames.remove();
+    }
     deferredFrames.add(frame);
   }
 

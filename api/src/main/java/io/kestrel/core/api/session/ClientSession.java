@@ -8,6 +8,7 @@ import io.kestrel.core.api.proof.ProofQueue;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.EntryStore;
+import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.ProvenEntries;
 import io.kestrel.protocol.api.ServerFrame;
@@ -44,6 +45,7 @@ public final class ClientSession {
   private int intervalTicks;
   private long lastFrameNanos;
   private long pauseEndNanos = Long.MIN_VALUE;
+  private boolean expectsEntries;
 
   /** {@code onRangeQueued} is told whenever an empty queue of proofs gets a range. */
   public ClientSession(
@@ -116,8 +118,14 @@ public final class ClientSession {
   }
 
   /** Notes that the client has sent a frame. */
-  public void recordFrame(long nowNanos) {
+  public void recordFrame(ClientFrame frame, long nowNanos) {
     lastFrameNanos = nowNanos;
+    expectsEntries |= frame.hasSubmit() || frame.hasSubscribe();
+  }
+
+  /** Returns whether the client has ever submitted or subscribed in this session. */
+  public boolean expectsEntries() {
+    return expectsEntries;
   }
 
   /** Returns the time since the client's last frame. The session must be authenticated. */

@@ -62,11 +62,17 @@ public final class ClusterSession {
   private Configuration linkedConfiguration;
 
   private List<ReplicaLink> links = List.of();
+
+  /** Links to removed voters, whose streams may still be open. */
+  private final List<ReplicaLink> retiredLinks = new ArrayList<>(0);
+
   private @Nullable Failure setupFailure;
   private long reachedChainTimeMillis;
 
-  /** No voter's state has a later epoch. It spares most ticks a pass over the states. */
+  /** The latest unverified epoch of a voter's state. It spares most ticks a pass over them. */
   private long claimedEpoch;
+
+  private int behindTickCount;
 
   private int tickCount;
   private int outageTickCount;
@@ -293,10 +299,7 @@ public final class ClusterSession {
     selector.updateExtraDelay();
     selector.replaceUnavailableVoters();
     updateLinks();
-    if (claimedEpoch > getConfiguration().epoch()) {
-      claimedEpoch = listLinksAhead().isEmpty() ? 0 : claimedEpoch;
-      follower.fetchProofs(clusterId, this::listLinksAhead);
-    }
+    fetchClaimedEpoch();
     if (!isConfirmed()) {
       links.forEach(confirmer::requestConfirmation);
     }
@@ -312,21 +315,50 @@ public final class ClusterSession {
     }
   }
 
-  /**
-   * Returns the time over which the banks of a large region spread their connections to a voter
-   * that has joined or restarted (journal/cost-per-session.md). It is 0 unless a quorum of the
-   * other voters serves this connection. Operators and auditors are few, and never wait.
-   */
   private int computeDialWindowTickCount() {
-    if (links.stream().allMatch(ReplicaLink::hasStream)
-        || !isConfirmed()
-        || links.stream().filter(link -> link.isResponsive() && link.acceptsWrites()).count()
-            < linkedConfiguration.getQuorumSize()
-        || environment.principals().stream()
-            .anyMatch(principal -> principal.findBankId().isEmpty())) {
+    for (ReplicaLink link : links) {
+      if (!link.hasStream()) {
+        return DIAL_WINDOW_PER_EXCESS_TICK * computeSpreadTickCount();
+      }
+    }
+    return 0;
+  }
+
+  /**
+   * Returns the time over which the banks of a large region spread work that no call waits for
+   * (journal/cost-per-session.md). It is 0 unless a quorum of the voters serves this connection.
+   * Operators and auditors are few, and never wait.
+   */
+  private int computeSpreadTickCount() {
+    int servingCount = 0;
+    for (ReplicaLink link : links) {
+      servingCount += link.isResponsive() && link.acceptsWrites() ? 1 : 0;
+    }
+    if (!isConfirmed() || servingCount < linkedConfiguration.getQuorumSize()) {
       return 0;
     }
-    return DIAL_WINDOW_PER_EXCESS_TICK * (int) computeLowerBound(ReplicaLink::countExcessTicks);
+    for (Principal principal : environment.principals()) {
+      if (principal.findBankId().isEmpty()) {
+        return 0;
+      }
+    }
+    return (int) computeLowerBound(ReplicaLink::countExcessTicks);
+  }
+
+  /** In a large region the voter in use pushes the proof within its interval, so a fetch waits. */
+  private void fetchClaimedEpoch() {
+    if (claimedEpoch <= getConfiguration().epoch() || listLinksAhead().isEmpty()) {
+      claimedEpoch = 0;
+      behindTickCount = 0;
+      return;
+    }
+    int spreadTickCount = computeSpreadTickCount();
+    if (behindTickCount == 0 && spreadTickCount > 0) {
+      behindTickCount = environment.random().nextInt(spreadTickCount);
+    }
+    if (++behindTickCount > 2 * spreadTickCount) {
+      follower.fetchProofs(clusterId, this::listLinksAhead);
+    }
   }
 
   /** Connects to the remaining voters, for a call that the connected ones may not decide. */
@@ -363,14 +395,18 @@ public final class ClusterSession {
     List<ReplicaLink> previousLinks = links;
     links = linkedConfiguration.voters().stream().map(this::getOrCreateLink).toList();
     selector.setVoters(links, linkedConfiguration);
-    if (computeDialWindowTickCount() == 0) {
+    int spreadTickCount = computeSpreadTickCount();
+    if (spreadTickCount == 0) {
       links.stream().filter(link -> !previousLinks.contains(link)).forEach(ReplicaLink::connect);
     }
+    retiredLinks.removeIf(link -> !link.hasStream());
     List<ReplicaLink> removedLinks = new ArrayList<>(previousLinks);
     removedLinks.removeAll(links);
     for (ReplicaLink link : removedLinks) {
-      link.disconnect(
-          Failures.create(ErrorCode.NOT_A_VOTER, "replica " + link.getAddress() + " was removed"));
+      link.retire(
+          Failures.create(ErrorCode.NOT_A_VOTER, "replica " + link.getAddress() + " was removed"),
+          spreadTickCount == 0 ? 0 : environment.random().nextInt(spreadTickCount));
+      retiredLinks.add(link);
     }
   }
 
@@ -388,6 +424,7 @@ public final class ClusterSession {
   void close(Failure reason) {
     isClosed = true;
     links.forEach(link -> link.disconnect(reason));
+    retiredLinks.forEach(link -> link.disconnect(reason));
   }
 
   private final class Pushes implements ReplicaLink.PushHandler {

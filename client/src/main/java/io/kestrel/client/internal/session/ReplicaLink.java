@@ -112,6 +112,7 @@ public final class ReplicaLink implements FrameListener {
   private int anonymousTickCount;
   private int feedSilentTickCount = UNRESPONSIVE_TICK_COUNT;
   private int reconnectTickCount;
+  private boolean isRetired;
 
   /** Where in the session's dial window the next connection starts, from 0 to 1. */
   private double dialFraction = NOT_DRAWN;
@@ -373,6 +374,9 @@ public final class ReplicaLink implements FrameListener {
 
   @Override
   public void onFrame(ServerFrame frame) {
+    if (isRetired) {
+      return;
+    }
     try {
       if (authenticator == null) {
         acceptHello(frame);
@@ -528,12 +532,34 @@ public final class ReplicaLink implements FrameListener {
                 "replica %s is unreachable: %s".formatted(address, reason))));
   }
 
+  /**
+   * Fails the calls now, and ignores all further frames. Closing a stream costs as much as several
+   * transfers, so that follows after {@code closeDelayTickCount}.
+   */
+  void retire(Failure failure, int closeDelayTickCount) {
+    isRetired = true;
+    if (closeDelayTickCount == 0) {
+      closeStream();
+    } else {
+      environment.scheduler().schedule(closeDelayTickCount * Router.TICK_NANOS, this::closeStream);
+    }
+    resetSession(failure);
+  }
+
   /** Closes the stream and fails its calls. The link reconnects if it gets further ticks. */
   void disconnect(Failure failure) {
+    closeStream();
+    resetSession(failure);
+  }
+
+  private void closeStream() {
     if (stream != null) {
       stream.close();
     }
     stream = null;
+  }
+
+  private void resetSession(Failure failure) {
     authenticator = null;
     state = null;
     share = Share.getDefaultInstance();
