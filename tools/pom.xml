@@ -37,6 +37,16 @@
   </dependencies>
 
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <!-- The demo sends these messages. -->
+        <directory>../examples/iso20022</directory>
+        <targetPath>io/kestrel/tools/local</targetPath>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-antrun-plugin</artifactId>

@@ -90,7 +90,19 @@
         <exclude>org.apache.commons:*</exclude>
         <exclude>commons-*:*</exclude>
         <exclude>org.eclipse.jetty:*</exclude>
+        <exclude>com.h2database:*</exclude>
+        <exclude>com.zaxxer:*</exclude>
+        <exclude>org.postgresql:*</exclude>
       </excludes>
+    </dependencySet>
+    <dependencySet>
+      <!-- The databases, which only "kestrel mailbox" and the sandbox have on their class path. -->
+      <outputDirectory>lib/mailbox</outputDirectory>
+      <includes>
+        <include>com.h2database:*</include>
+        <include>com.zaxxer:*</include>
+        <include>org.postgresql:*</include>
+      </includes>
     </dependencySet>
     <dependencySet>
       <!-- The HTTP server, which only "kestrel gateway" has on its class path. -->

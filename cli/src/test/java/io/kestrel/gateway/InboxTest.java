@@ -42,6 +42,7 @@ import io.kestrel.testkit.network.PostgresServer;
 import io.kestrel.testkit.network.SampleContacts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -57,7 +58,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -351,6 +354,24 @@ class InboxTest {
         directory.resolve("2.key"), Path.of(network.getProfileFile(3) + ".encryption-keys/2.key"));
     assertThat(result.output()).containsSubsequence("old key", "message unreadable");
     assertThat(result.errorOutput()).contains("lacks the bank's encryption key number=2");
+  }
+
+  @Test
+  void callWithoutItemsEndsWhileTheBankKeepsPaying() throws IOException {
+    try (RegionConnection connection = openConnection(1)) {
+      BankClient bank = openBank(connection, 1);
+      CompletableFuture<GatewayProcess.Reply> reply = new CompletableFuture<>();
+      HttpRequest.Builder request =
+          payer.createRequest("/v1/inbox?wait_seconds=1&from=" + startPosition).timeout(TIMEOUT);
+      var _ = reply.completeAsync(() -> payer.sendRequest(request));
+      while (!reply.isDone()) {
+        var _ = bank.cancelTransfer(UUID.randomUUID());
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+      }
+      assertThat(reply.join().getJson().path("items")).isEmpty();
+      assertThat(reply.join().getJson().path("next_position").longValue())
+          .isGreaterThan(startPosition);
+    }
   }
 
   @Test

@@ -39,7 +39,7 @@ import picocli.CommandLine.Option;
       "Instances with one key and one PostgreSQL database are interchangeable."
     },
     footer =
-        "%nExample:%n  kestrel mailbox --profile mailbox.toml --listen 0.0.0.0:7500 --database-url"
+        "%nExample:%n  kestrel mailbox --profile mailbox.toml --listen 0.0.0.0:7600 --database-url"
             + " jdbc:postgresql://db/mailbox")
 public final class MailboxCommand implements Callable<Integer> {
   private static final long MAX_QUOTA_MIB = 1L << 40;
@@ -51,7 +51,7 @@ public final class MailboxCommand implements Callable<Integer> {
       paramLabel = "HOST:PORT",
       converter = AddressConverter.class,
       description = "For banks and other mailboxes. Default: ${DEFAULT-VALUE}.")
-  private String listenAddress = "127.0.0.1:7500";
+  private String listenAddress = "127.0.0.1:7600";
 
   @Option(
       names = "--metrics-listen",

@@ -46,6 +46,10 @@ final class MessageStore implements AutoCloseable {
     }
   }
 
+  /** Referenced, so that its level lasts. */
+  private static final java.util.logging.Logger POOL_LOGGER =
+      java.util.logging.Logger.getLogger("com.zaxxer.hikari");
+
   private static final int SCHEMA_LOCK_ID = 0x6b6d6278;
   private static final int MAX_CONNECTION_COUNT = 16;
   private static final long CONNECTION_TIMEOUT_MILLIS = 4_000;
@@ -58,6 +62,7 @@ final class MessageStore implements AutoCloseable {
   private final boolean isEmbedded;
 
   private MessageStore(HikariConfig configuration, boolean isEmbedded) throws SQLException {
+    POOL_LOGGER.setLevel(java.util.logging.Level.WARNING);
     configuration.setMaximumPoolSize(MAX_CONNECTION_COUNT);
     configuration.setMinimumIdle(2);
     configuration.setConnectionTimeout(CONNECTION_TIMEOUT_MILLIS);

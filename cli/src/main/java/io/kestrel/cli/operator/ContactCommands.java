@@ -82,7 +82,7 @@ final class ContactCommands {
       description = "Replace a region's mailbox. Without --key and --address, remove it.",
       footer =
           "%nExample:%n  kestrel directory set-mailbox lagos --key HEX --address"
-              + " mail.lagos.example:7500 --profile operator.toml")
+              + " mail.lagos.example:7600 --profile operator.toml")
   static final class SetMailbox extends GovernanceCommand {
     @Parameters(paramLabel = "REGION", description = "The region's name.")
     private String regionName;

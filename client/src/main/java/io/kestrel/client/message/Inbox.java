@@ -109,45 +109,53 @@ public final class Inbox implements AutoCloseable {
     }
     long deadlineNanos = System.nanoTime() + wait.toNanos();
     long nextPosition = position;
+    // The feed of a busy bank never ends, so the call ends at the ledger size that it has seen
+    // first.
+    long endPosition = Long.MAX_VALUE;
     boolean hasAwaitedNotices = false;
     while (true) {
-      CompletableFuture<?> noticePoll = notices.startPoll(/* isForced= */ false);
+      var unused = notices.startPoll(/* isForced= */ false);
       boolean isExpired = System.nanoTime() - deadlineNanos >= 0;
-      boolean isAtEnd = false;
-      List<InboxItem> items;
       Contacts contacts = messenger.getContacts().join();
+      List<InboxItem> items;
       lock.lockInterruptibly();
       try {
         items = window.listItems(nextPosition, maxCount);
-        if (items.isEmpty()) {
-          nextPosition = window.getEndPosition();
-          if (isExpired) {
-            isAtEnd = !window.readAvailableEntries();
-          } else {
-            window.awaitEntries();
+        if (!items.isEmpty()) {
+          List<InboxItem> readyItems = selectReadyItems(resolveItems(contacts, items));
+          if (!readyItems.isEmpty()) {
+            return createPage(
+                readyItems, readyItems.get(readyItems.size() - 1).getPosition() + 1, contacts);
           }
-        }
-        List<InboxItem> readyItems =
-            items.isEmpty() ? items : selectReadyItems(resolveItems(contacts, items));
-        if (!readyItems.isEmpty() || (isAtEnd && hasAwaitedNotices)) {
-          return new Page(
-              readyItems,
-              readyItems.isEmpty()
-                  ? nextPosition
-                  : readyItems.get(readyItems.size() - 1).getPosition() + 1,
-              bank.getRecoveryCount(),
-              findWarning(contacts));
+        } else {
+          nextPosition = window.getEndPosition();
+          if (nextPosition >= endPosition) {
+            return createPage(items, nextPosition, contacts);
+          }
+          if (!isExpired) {
+            window.awaitEntries();
+          } else if (hasAwaitedNotices) {
+            endPosition = Math.min(endPosition, window.readAvailableEntries());
+          }
         }
       } finally {
         lock.unlock();
       }
-      if (isAtEnd) {
-        awaitPoll(noticePoll.isDone() ? notices.startPoll(/* isForced= */ true) : noticePoll);
-        hasAwaitedNotices = true;
-      } else if (!items.isEmpty()) {
+      if (!items.isEmpty()) {
         Thread.sleep(RETRY_INTERVAL_MILLIS);
+      } else if (isExpired && !hasAwaitedNotices) {
+        // A running poll may have listed the notices before this call.
+        awaitPoll(
+            notices
+                .startPoll(/* isForced= */ false)
+                .thenCompose(ignored -> notices.startPoll(/* isForced= */ true)));
+        hasAwaitedNotices = true;
       }
     }
+  }
+
+  private Page createPage(List<InboxItem> items, long nextPosition, Contacts contacts) {
+    return new Page(items, nextPosition, bank.getRecoveryCount(), findWarning(contacts));
   }
 
   private static void awaitPoll(CompletableFuture<?> poll) throws InterruptedException {

@@ -105,8 +105,8 @@ final class InboxWindow implements AutoCloseable {
     }
   }
 
-  /** Returns false at the end of the feed in a current ledger. */
-  boolean readAvailableEntries() {
+  /** Returns the position at which the window has all of a current ledger's entries. */
+  long readAvailableEntries() {
     Verified<List<TransferReceipt>> page = readFeed(Feed::readAcrossGaps);
     if (page.value().isEmpty() && page.freshness().isStale()) {
       throw new CompletionException(
@@ -116,7 +116,7 @@ final class InboxWindow implements AutoCloseable {
                   "the inbox has no more items in a ledger that may be stale; repeat the call")));
     }
     appendEntries(page.value());
-    return !page.value().isEmpty();
+    return page.value().isEmpty() ? endPosition : page.checkpoint().size();
   }
 
   private <T> T readFeed(Function<Feed, CompletableFuture<T>> read) {

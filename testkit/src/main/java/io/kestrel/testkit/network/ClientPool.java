@@ -89,7 +89,8 @@ public final class ClientPool implements AutoCloseable {
   }
 
   /** Has {@code region} order {@code command}, and throws {@link RunFailure} if it fails. */
-  CommandReceipt executeCommand(SignedCommand command, String region) throws InterruptedException {
+  public CommandReceipt executeCommand(SignedCommand command, String region)
+      throws InterruptedException {
     CommandReceipt receipt =
         retryUntil(() -> getOperator(region).submitCommand(command), _ -> true);
     if (receipt.getResult() != ResultCode.OK) {

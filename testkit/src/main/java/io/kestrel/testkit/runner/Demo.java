@@ -34,6 +34,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -90,7 +91,7 @@ public final class Demo {
   }
 
   /** Runs the tour and passes its lines to {@code output}, or throws {@link RunFailure}. */
-  public static void runDemo(Consumer<String> output, Observer observer)
+  public static void runDemo(Consumer<String> output, Observer observer, FinalStep finalStep)
       throws IOException, InterruptedException {
     int coreCount = Runtime.getRuntime().availableProcessors();
     int regionCount = Math.clamp(coreCount / CORES_PER_REGION, MIN_REGION_COUNT, REGIONS.size());
@@ -107,20 +108,30 @@ public final class Demo {
           ClientPool clients =
               new ClientPool(plan.getGenesis(), plan.getKeys(), ClientSettings.DEFAULT);
           var _ = observer.start(plan.getGenesis(), clients)) {
-        Tasks.runWithin("the demo", TIMEOUT, new Demo(plan, network, clients, output)::runSteps);
+        Tasks.runWithin(
+            "the demo",
+            TIMEOUT,
+            () -> new Demo(plan, network, clients, output).runSteps(finalStep));
       }
     }
     output.accept("\nAll processes have stopped, and their data is deleted.");
     output.accept("For a network of your own, run: kestrel dev up --directory sandbox");
   }
 
-  private void runSteps() throws IOException, InterruptedException {
+  private void runSteps(FinalStep finalStep) throws IOException, InterruptedException {
     startNetwork();
     settleTransfers();
     exchangeCurrencies();
     replaceLeader();
     loseRegion();
     compareLedgers();
+    finalStep.runStep(plan, clients, signer, network.createScratchDirectory());
+  }
+
+  /** A step that needs modules above the test kit. The demo deletes {@code directory}. */
+  public interface FinalStep {
+    void runStep(NetworkPlan plan, ClientPool clients, CommandSigner signer, Path directory)
+        throws IOException, InterruptedException;
   }
 
   private void startNetwork() throws IOException, InterruptedException {

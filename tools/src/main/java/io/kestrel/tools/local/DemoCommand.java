@@ -24,7 +24,7 @@ public final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Demo.runDemo(this::printLine, this::startDashboard);
+    Demo.runDemo(this::printLine, this::startDashboard, new MessageDemo(this::printLine));
     return ExitCode.OK;
   }
 
