@@ -44,6 +44,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 ## Membership and state transfer
 
 - [Membership is ledger state](membership-as-ledger-state.md)
+- [Rotation without people](rotation.md)
 - [When a configuration takes effect](activating-a-configuration.md)
 - [What a lying replica can do with its own commands](replica-commands.md)
 - [Which epoch keys to erase](erasing-epoch-keys.md)

@@ -118,7 +118,7 @@ test("warns while an archive is unusable", async () => {
   await waitForText("#health", "All regions accept writes");
 
   renameSync(archive, `${archive}.moved`);
-  await waitForText("#health", /frankfurt-\d: archive problem/);
+  await waitForText("#health", /frankfurt(-\d)?: archive problem/);
   assert.equal(await page.locator("#health").getAttribute("class"), "badge warning");
   await waitForText("td.warning", "archive: ");
 
@@ -137,10 +137,36 @@ test("shows a replacement, and then its history", async () => {
     "member replace sydney-1 sydney-5/member.toml --region sydney --no-wait --sign-with operators/region-sydney-1.key --sign-with operators/region-sydney-2.key",
   );
   await waitForText("article", /sydney-5learner.*Replacing sydney-1 with sydney-5/);
+  await waitForText("#health", "sydney-5: silent");
   await saveScreenshot("replacement");
 
   await runKestrel("dev up --directory .");
   await waitForText("#history", "sydney-5 joined; sydney-1 left");
+});
+
+test("shows why a dead voter's replacement waits, and then its released disk", async () => {
+  const approval =
+    "--region sydney --sign-with operators/region-sydney-1.key --sign-with operators/region-sydney-2.key";
+  await runKestrel("dev down --directory . --replica sydney-2");
+  await runKestrel(
+    `rotation set --max-changes-per-hour 20 --replace-unreachable-after 5s ${approval}`,
+  );
+  await waitForText("#health", "sydney: no spare left");
+  await waitForText("article", "Replacing sydney-2 (unreachable): no spare is left");
+
+  const host = `127.${randomInt(1, 256)}.${randomInt(256)}.1`;
+  for (const number of [6, 7]) {
+    await runKestrel(
+      `init --directory sydney-${number} --region sydney --name sydney-${number} --genesis genesis.toml --peer-address ${host}:710${number} --api-address ${host}:720${number} --metrics-address ${host}:730${number}`,
+    );
+  }
+  await runKestrel(`spare approve sydney-6/member.toml sydney-7/member.toml ${approval}`);
+  await waitForText("article", /sydney-6spare.*2 spare\(s\), 0 warm/);
+  await saveScreenshot("rotation");
+
+  await runKestrel("dev up --directory . --replica sydney-6,sydney-7");
+  await waitForText("article", /sydney-2 \(key \w{8}\) has left: unreachable. Its disk may be/);
+  await waitForText("#health", "All regions accept writes");
 });
 
 test("shows a lost quorum, and then the retirement", async () => {
@@ -237,6 +263,18 @@ test("names every kind of problem, and calls nothing in sync without a commit", 
   assert.match(
     await page.locator("#health").innerText(),
     /^No status from frankfurt · Writes refused in sydney · sydney-\d: slow disk/,
+  );
+});
+
+test("hides no problem behind others", async (context) => {
+  await replaceView(context, ({ frankfurt, sydney }) => {
+    frankfurt.replicas.forEach((replica) => (replica.warnings = ["archive problem"]));
+    sydney.replicas.slice(1).forEach((replica) => (replica.warnings = ["archive problem"]));
+    sydney.replicas[0].cause = "silent";
+  });
+  await waitForText(
+    "#health",
+    /4 replicas of frankfurt: archive problem · sydney-\d: silent · \d replicas of sydney: archive/,
   );
 });
 

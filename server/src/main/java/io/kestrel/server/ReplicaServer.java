@@ -296,7 +296,11 @@ public final class ReplicaServer implements AutoCloseable {
           ReplicaStatus status = created.getStatus();
           return () ->
               Json.format(
-                  Json.createTree(status).put("software_version", SoftwareVersion.getVersion()));
+                  Json.createTree(status)
+                      .put("software_version", SoftwareVersion.getVersion())
+                      .putPOJO(
+                          "datagram_loss_ratios",
+                          network.getDatagramStatistics().lossRateByAddress()));
         });
     created.setHostProbe(
         new HostProbe(

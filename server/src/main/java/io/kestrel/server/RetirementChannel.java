@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * directory. So only who can write there can retire the replica, and no further port is open.
  */
 public record RetirementChannel(Path dataDirectory) {
-  public static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(3);
 
   /** The command repeats its query, so an older one is of a command that has been killed. */
   private static final Duration MAX_QUERY_AGE = Duration.ofSeconds(5);
@@ -33,18 +34,26 @@ public record RetirementChannel(Path dataDirectory) {
    * @param callerId distinguishes the answers to this command from those to an earlier one
    * @param submitsRequest false once the ledger has the request, so that a cancellation lasts
    */
-  public record Query(String callerId, boolean submitsRequest, long timeMillis) {}
+  record Query(String callerId, boolean submitsRequest, long timeMillis) {}
 
   private record Answer(String callerId, RetirementStatus status) {}
 
-  public void writeQuery(Query query) throws IOException {
-    writeFile(getQueryFile(), query);
-  }
-
-  /** Returns and deletes the replica's newest answer, or returns null if there is none. */
-  public @Nullable RetirementStatus takeAnswer(String callerId) throws IOException {
-    Answer answer = takeFile(getAnswerFile(), Answer.class);
-    return answer != null && answer.callerId().equals(callerId) ? answer.status() : null;
+  /** Sends one {@link Query}, and waits a few seconds for its answer. */
+  public RetirementStatus queryStatus(String callerId, boolean submitsRequest)
+      throws IOException, InterruptedException {
+    writeFile(getQueryFile(), new Query(callerId, submitsRequest, System.currentTimeMillis()));
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos < ANSWER_TIMEOUT.toNanos()) {
+      Thread.sleep(POLL_INTERVAL.dividedBy(4));
+      Answer answer = takeFile(getAnswerFile(), Answer.class);
+      if (answer != null && answer.callerId().equals(callerId)) {
+        return answer.status();
+      }
+    }
+    return new RetirementStatus(
+        RetirementStatus.Phase.UNKNOWN,
+        "no replica answers in data_directory=%s; start it with 'kestrel server'"
+            .formatted(dataDirectory));
   }
 
   public void deleteFiles() throws IOException {

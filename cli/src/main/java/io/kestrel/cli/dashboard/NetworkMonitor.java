@@ -3,9 +3,11 @@ package io.kestrel.cli.dashboard;
 import io.kestrel.cli.operator.RegionStatus;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.OperatorClient;
+import io.kestrel.client.admin.ChangeAssessor;
 import io.kestrel.client.admin.MembershipViews;
 import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.ErrorCode;
+import io.kestrel.protocol.api.MemberStatus;
 import io.kestrel.protocol.api.Membership;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.genesis.Genesis;
@@ -15,9 +17,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +56,8 @@ final class NetworkMonitor {
   private record Polls(
       LatestValue<RegionStatus> status,
       LatestValue<Membership> membership,
-      LatestValue<History> history) {}
+      LatestValue<History> history,
+      LatestValue<Map<String, String>> diskAdvice) {}
 
   private final Genesis genesis;
   private final Function<String, OperatorClient> operators;
@@ -111,6 +117,9 @@ final class NetworkMonitor {
         OperatorClient operator = operators.apply(cluster.getName());
         calls.add(polls.status().refreshValue(() -> fetchStatus(cluster.getName(), operator)));
         calls.add(polls.membership().refreshValue(operator::getMembership));
+        if (!listRetiringNames(cluster).isEmpty()) {
+          calls.add(polls.diskAdvice().refreshValue(() -> fetchDiskAdvice(cluster, operator)));
+        }
       }
       if (lacksHistory(cluster)) {
         calls.add(polls.history().refreshValue(() -> fetchHistory(cluster)));
@@ -137,6 +146,29 @@ final class NetworkMonitor {
                 failure == null
                     ? RegionStatus.summarize(region, reports)
                     : RegionStatus.createUnknown(region, String.valueOf(failure.getMessage())));
+  }
+
+  private static List<String> listRetiringNames(ClusterMembership cluster) {
+    return cluster.getMembersList().stream()
+        .filter(member -> member.getRole() == MemberStatus.MemberRole.MEMBER_ROLE_RETIRING)
+        .map(member -> MembershipViews.decodeMember(member).name())
+        .toList();
+  }
+
+  /** Gives the advice of {@code kestrel member remove}, which needs a current read. */
+  private static CompletableFuture<Map<String, String>> fetchDiskAdvice(
+      ClusterMembership cluster, OperatorClient operator) {
+    return operator
+        .readMembership()
+        .thenApply(
+            answer ->
+                listRetiringNames(cluster).stream()
+                    .collect(
+                        Collectors.toMap(
+                            name -> name,
+                            name ->
+                                ChangeAssessor.assessRemoval(cluster.getClusterId(), name, answer)
+                                    .description())));
   }
 
   private CompletableFuture<History> fetchHistory(ClusterMembership cluster) {
@@ -185,7 +217,14 @@ final class NetworkMonitor {
         && failure.getCode() == ErrorCode.UNKNOWN_KEY) {
       return RegionView.createRejected(cluster, String.valueOf(failure.getMessage()));
     }
-    return RegionView.createActive(cluster, status);
+    Polls polls = getPolls(cluster);
+    ClusterMembership ownView =
+        Optional.ofNullable(polls.membership().findValue())
+            .flatMap(view -> MembershipViews.findCluster(view, cluster.getClusterId()))
+            .orElse(cluster);
+    Map<String, String> diskAdvice = polls.diskAdvice().findRecentValue(MAX_STATUS_AGE_NANOS);
+    return RegionView.createActive(
+        ownView, status, Objects.requireNonNullElse(diskAdvice, Map.of()));
   }
 
   /** A failed poll claims nothing, so its reason stays visible until the next one ends. */
@@ -206,6 +245,11 @@ final class NetworkMonitor {
   private Polls getPolls(ClusterMembership cluster) {
     return pollsByRegion.computeIfAbsent(
         cluster.getName(),
-        _ -> new Polls(new LatestValue<>(), new LatestValue<>(), new LatestValue<>()));
+        _ ->
+            new Polls(
+                new LatestValue<>(),
+                new LatestValue<>(),
+                new LatestValue<>(),
+                new LatestValue<>()));
   }
 }

@@ -2,13 +2,15 @@ package io.kestrel.cli.dashboard;
 
 import io.kestrel.cli.operator.RegionStatus;
 import io.kestrel.core.health.FailureMargin;
+import io.kestrel.core.membership.RotationStatus;
 import io.kestrel.protocol.api.ClusterMembership;
 import io.kestrel.protocol.api.MemberStatus;
-import io.kestrel.protocol.api.RequestedChange;
 import io.kestrel.protocol.membership.Configuration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param ledgerSize the size that f + 1 voters have reached, which includes a correct one
  * @param lagMillis how long the region's oldest unordered batch has waited, by the same rule
  * @param notes a risk to the history and the requested changes, or the reason for the state
+ * @param warnings its problems other than those of a replica, in a few words each
  */
 record RegionView(
     String name,
@@ -32,9 +35,17 @@ record RegionView(
     @Nullable Long ledgerSize,
     @Nullable Long lagMillis,
     List<ReplicaView> replicas,
-    List<String> notes) {
+    List<String> notes,
+    List<String> warnings) {
 
-  static RegionView createActive(ClusterMembership cluster, @Nullable RegionStatus status) {
+  /**
+   * Describes an active region.
+   *
+   * @param cluster as its own voters see it, since only they know who responds
+   * @param diskAdvice what to do with the disk of each retiring member, by name, as far as known
+   */
+  static RegionView createActive(
+      ClusterMembership cluster, @Nullable RegionStatus status, Map<String, String> diskAdvice) {
     if (status == null || status.voters().isEmpty()) {
       return status == null
           ? createUnpolled(cluster, "connecting", List.of(), List.of())
@@ -47,8 +58,11 @@ record RegionView(
             voters.stream()
                 .map(voter -> ReplicaView.fromVoter(voter, status.acceptsWrites()))
                 .toList());
+    RotationStatus rotation = Objects.requireNonNullElse(status.rotation(), RotationStatus.NONE);
+    List<String> spareNames =
+        rotation.nextSpares().stream().map(RotationStatus.SpareRow::name).toList();
     for (MemberStatus member : cluster.getMembersList()) {
-      ReplicaView view = ReplicaView.fromMember(member);
+      ReplicaView view = ReplicaView.fromActiveMember(member, spareNames, diskAdvice);
       if (replicas.stream().noneMatch(replica -> replica.name().equals(view.name()))) {
         replicas.add(view);
       }
@@ -65,9 +79,9 @@ record RegionView(
         findLowerBound(voters, "/unordered_millis", faultTolerance),
         replicas,
         Stream.concat(
-                Stream.ofNullable(margin.findHistoryRisk()),
-                cluster.getRequestedChangesList().stream().map(RegionView::describeChange))
-            .toList());
+                Stream.ofNullable(margin.findHistoryRisk()), RotationNotes.streamNotes(rotation))
+            .toList(),
+        RotationNotes.listWarnings(rotation));
   }
 
   /** Describes a region that does not accept the dashboard's key, and may well be healthy. */
@@ -90,7 +104,8 @@ record RegionView(
 
   private static RegionView createUnpolled(
       ClusterMembership cluster, String state, List<ReplicaView> replicas, List<String> notes) {
-    return new RegionView(cluster.getName(), state, null, false, null, null, null, replicas, notes);
+    return new RegionView(
+        cluster.getName(), state, null, false, null, null, null, replicas, notes, List.of());
   }
 
   /** Returns the value at {@code pointer} that more than {@code faultTolerance} voters reach. */
@@ -103,19 +118,5 @@ record RegionView(
         .skip(faultTolerance)
         .findFirst()
         .orElse(null);
-  }
-
-  private static String describeChange(RequestedChange change) {
-    String action;
-    if (!change.getMovedName().isEmpty()) {
-      action = "Changing the addresses of " + change.getMovedName();
-    } else if (change.getAddedName().isEmpty()) {
-      action = "Removing " + change.getRemovedName();
-    } else if (change.getRemovedName().isEmpty()) {
-      action = "Adding " + change.getAddedName();
-    } else {
-      action = "Replacing " + change.getRemovedName() + " with " + change.getAddedName();
-    }
-    return action + ": " + change.getWaitReason();
   }
 }

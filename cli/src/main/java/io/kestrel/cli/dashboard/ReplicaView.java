@@ -7,6 +7,7 @@ import io.kestrel.protocol.api.MemberStatus;
 import io.kestrel.protocol.runtime.LatencyHistogram;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -95,12 +96,32 @@ record ReplicaView(
         .collect(Collectors.joining("; "));
   }
 
+  /** Describes a learner or a retiring member of an active region, as that region sees it. */
+  static ReplicaView fromActiveMember(
+      MemberStatus member, List<String> spareNames, Map<String, String> diskAdvice) {
+    ReplicaView view = fromMember(member);
+    boolean isRetiring = member.getRole() == MemberStatus.MemberRole.MEMBER_ROLE_RETIRING;
+    boolean isSilentLearner = !isRetiring && !member.getResponsive();
+    String learnerDetail =
+        isSilentLearner ? "its region's voters receive nothing from it" : view.detail;
+    return new ReplicaView(
+        view.name,
+        !isRetiring && spareNames.contains(view.name) ? "spare" : view.role,
+        (isSilentLearner ? Cause.SILENT : Cause.NONE).getLabel(),
+        List.of(),
+        isRetiring ? diskAdvice.getOrDefault(view.name, view.detail) : learnerDetail,
+        null,
+        null,
+        List.of(),
+        0);
+  }
+
   /** Describes a member that was not polled, from what the ledger records about it. */
   static ReplicaView fromMember(MemberStatus member) {
     boolean isRetiring = member.getRole() == MemberStatus.MemberRole.MEMBER_ROLE_RETIRING;
     String detail;
     if (isRetiring) {
-      detail = "removed; has not reported that its keys are erased";
+      detail = "no longer votes; keep its disk";
     } else if (!member.getReady()) {
       detail = "waiting for it to install a snapshot";
     } else {

@@ -12,6 +12,8 @@ import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.file.AtomicFiles;
+import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.server.export.CommandCells;
 import io.kestrel.support.InputException;
 import io.kestrel.support.TomlValue;
 import java.io.IOException;
@@ -116,25 +118,36 @@ record CommandProposal(
     AtomicFiles.replaceFile(temporaryFile, file);
   }
 
-  Summary summarize() {
+  /** Names the approvers' region if {@code genesis} lists it. */
+  Summary summarize(@Nullable Genesis genesis) {
     Command command = getCommand();
     return new Summary(
         networkId,
         command.computeHash(),
-        command.scope() instanceof Scope.RegionScope region
-            ? "the operators of cluster " + region.clusterId()
-            : "the network's operators",
+        describeApprovers(genesis),
         command.sequence(),
         command.sequenceCount(),
         command.expiryMillis() == Command.NO_EXPIRY
             ? null
             : Instant.ofEpochMilli(command.expiryMillis()).toString(),
-        command.operations().stream().map(Object::toString).toList(),
+        command.operations().stream().map(CommandCells::formatOperation).toList(),
         signedCommand.signatures().stream().map(CommandSignature::key).toList());
   }
 
-  String describe() {
-    Summary summary = summarize();
+  String describeApprovers(@Nullable Genesis genesis) {
+    if (!(getCommand().scope() instanceof Scope.RegionScope(int clusterId))) {
+      return "the network's operators";
+    }
+    if (genesis != null) {
+      requireNetwork(genesis.getNetworkId());
+    }
+    return genesis != null && clusterId < genesis.getClusters().size()
+        ? "the operators of region " + genesis.getClusters().get(clusterId).name()
+        : "the operators of the region with cluster_id=" + clusterId;
+  }
+
+  String describe(@Nullable Genesis genesis) {
+    Summary summary = summarize(genesis);
     StringBuilder text = new StringBuilder();
     text.append("Network:   ").append(networkId).append('\n');
     text.append("Command:   ").append(summary.commandHash()).append('\n');

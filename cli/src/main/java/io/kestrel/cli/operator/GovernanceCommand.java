@@ -10,6 +10,7 @@ import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -98,7 +99,8 @@ abstract class GovernanceCommand implements Callable<Integer> {
       int missingCount = Math.max(0, signers.threshold() - approvalCount);
       List<PublicKey> unprovenKeys = signers.listUnprovenKeys(signed);
       if (proposalFile != null) {
-        writeProposal(proposal, proposalFile, missingCount + unprovenKeys.size());
+        writeProposal(
+            proposal, session.readGenesis(), proposalFile, missingCount + unprovenKeys.size());
       } else if (missingCount > 0) {
         throw new InputException(
             "signatureCount=%d, expected threshold=%d; add --sign-with KEY_FILE, or --propose FILE to collect signatures from other machines"
@@ -168,12 +170,12 @@ abstract class GovernanceCommand implements Callable<Integer> {
     return signers.toArray(Signer[]::new);
   }
 
-  private void writeProposal(CommandProposal proposal, Path file, int missingCount)
+  private void writeProposal(CommandProposal proposal, Genesis genesis, Path file, int missingCount)
       throws IOException {
     proposal.create(file);
     options.output.print(
-        proposal.summarize(),
+        proposal.summarize(genesis),
         "%sWrote %s. It needs %d more signature(s) from 'kestrel proposal sign', then 'kestrel proposal submit'."
-            .formatted(proposal.describe(), file, missingCount));
+            .formatted(proposal.describe(genesis), file, missingCount));
   }
 }

@@ -13,7 +13,9 @@ import io.kestrel.protocol.command.SignedCommand;
 import io.kestrel.protocol.command.WithdrawCommand;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.Rules;
+import io.kestrel.support.GenesisFile;
 import io.kestrel.support.InputException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,15 +33,30 @@ import picocli.CommandLine.Parameters;
     description = "Review, sign, submit or withdraw a command that was written with --propose.",
     subcommands = ProposalCommand.Withdraw.class)
 public final class ProposalCommand {
+  /** A proposal has only the ID of a region, since a name in it would be unsigned. */
+  static final class RegionNames {
+    @Option(
+        names = "--genesis",
+        paramLabel = "FILE",
+        description = "The network's genesis, to show the approvers' region by name.")
+    private @Nullable Path genesisFile;
+
+    @Nullable Genesis readGenesis() {
+      return genesisFile == null ? null : GenesisFile.read(genesisFile);
+    }
+  }
+
   @Command(
       name = "show",
       description = "Decode a proposal and check its signatures, offline.",
       footer = "%nExample:%n  kestrel proposal show change.toml")
   void showProposal(
       @Parameters(paramLabel = "FILE", description = "The proposal.") Path file,
+      @Mixin RegionNames names,
       @Mixin OutputOptions output) {
     CommandProposal proposal = CommandProposal.read(file);
-    output.print(proposal.summarize(), proposal.describe());
+    Genesis genesis = names.readGenesis();
+    output.print(proposal.summarize(genesis), proposal.describe(genesis));
   }
 
   @Command(
@@ -55,11 +72,14 @@ public final class ProposalCommand {
               converter = KeyLocation.Converter.class,
               description = "An operator's key file or PKCS#11 URI.")
           KeyLocation key,
+      @Mixin RegionNames names,
       @Mixin OutputOptions output)
       throws IOException {
     CommandProposal proposal = CommandProposal.read(file).addSignature(key.openSigner());
+    Genesis genesis = names.readGenesis();
+    String description = proposal.describe(genesis);
     proposal.replace(file);
-    output.print(proposal.summarize(), proposal.describe());
+    output.print(proposal.summarize(genesis), description);
   }
 
   @Command(
@@ -155,7 +175,7 @@ public final class ProposalCommand {
       if (hasScopeOption && !scope.equals(session.getScope(targetRegion))) {
         throw new InputException(
             "%s is a command of %s; omit --of-region and --of-network"
-                .formatted(target, proposal.summarize().approvers()));
+                .formatted(target, proposal.describeApprovers(null)));
       }
       return scope;
     }

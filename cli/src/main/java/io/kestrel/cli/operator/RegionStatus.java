@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -42,6 +43,7 @@ public record RegionStatus(
     List<VoterRow> voters,
     @Nullable RotationStatus rotation) {
   private static final int MAX_DETAILS_LENGTH = 1 << 20;
+  private static final double MIN_REPORTED_LOSS_RATIO = 0.1;
 
   /**
    * One voter's report. The nullable fields are absent if it did not answer.
@@ -106,8 +108,7 @@ public record RegionStatus(
       return problem.isEmpty()
           && details != null
           && diagnosis.voting()
-          && !diagnosis.lacksHistory()
-          && details.at("/sync/history_complete").asBoolean(false)
+          && holdsHistory()
           && !isBuildingBalanceIndex(details)
           && describeDispute().isEmpty()
           && (details.at("/sync/archive").isMissingNode()
@@ -130,13 +131,17 @@ public record RegionStatus(
       if (!describeReadBack().isEmpty()) {
         warnings.add("reading its disk back");
       }
+      if (!describeDatagramLoss().isEmpty()) {
+        warnings.add("packet loss to another region");
+      }
       if (!describeDispute().isEmpty()) {
         warnings.add("disputed state");
       }
       if (!equivocators.isEmpty()) {
         warnings.add("evidence of equivocation");
       }
-      if (warnings.isEmpty() && problem.isEmpty() && diagnosis.voting() && !isHealthy()) {
+      // A large file delays the balance index for a while, which the role shows.
+      if (warnings.isEmpty() && problem.isEmpty() && diagnosis.voting() && !holdsHistory()) {
         warnings.add("incomplete history or index");
       }
       return warnings;
@@ -155,6 +160,12 @@ public record RegionStatus(
       return count > 0
           ? count + " entries of its disk are left to read back; keep the disks of retired regions"
           : "";
+    }
+
+    private boolean holdsHistory() {
+      return details != null
+          && !diagnosis.lacksHistory()
+          && details.at("/sync/history_complete").asBoolean(false);
     }
 
     /** The limit is several seconds of peak load, so that a busy worker is no rebuild. */
@@ -201,10 +212,26 @@ public record RegionStatus(
               describeDispute(),
               diagnosis.description(),
               problem,
+              describeDatagramLoss(),
               describeArchiveProblem(),
               describeReadBack())
           .filter(text -> !text.isEmpty())
           .collect(Collectors.joining("; "));
+    }
+
+    /** Names the worst path. Parity and TCP hide the loss, at a cost in bandwidth and latency. */
+    private String describeDatagramLoss() {
+      return Stream.ofNullable(details)
+          .flatMap(report -> report.path("datagram_loss_ratios").propertyStream())
+          .map(path -> Map.entry(path.getKey(), path.getValue().asDouble(0)))
+          .filter(path -> path.getValue() >= MIN_REPORTED_LOSS_RATIO)
+          .max(Map.Entry.comparingByValue())
+          .map(
+              path ->
+                  "packet loss: %d%% of UDP packets to %s in another region"
+                      .formatted(
+                          Math.round(100 * path.getValue()), Failures.sanitizeText(path.getKey())))
+          .orElse("");
     }
 
     private String describeDispute() {

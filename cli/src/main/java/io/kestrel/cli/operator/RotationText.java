@@ -21,7 +21,7 @@ final class RotationText {
       if (rotation == null) {
         continue;
       }
-      if (rotation.policy() != null || rotation.spareCount() > 0 || rotation.paused()) {
+      if (rotation.hasSettings()) {
         policies.addRow(
             status.region(),
             rotation.describePolicy(),

@@ -26,8 +26,6 @@ import picocli.CommandLine.Option;
     },
     footer = "%nExample:%n  kestrel member retire --config /var/lib/kestrel/replica.toml")
 public final class RetireCommand implements Callable<Integer> {
-  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(3);
-
   /** A voter that has started on an empty disk finds its entry in the ledger within this time. */
   private static final Duration UNLISTED_TIMEOUT = Duration.ofSeconds(10);
 
@@ -77,7 +75,7 @@ public final class RetireCommand implements Callable<Integer> {
     long changeNanos = startNanos;
     RetirementStatus previous = null;
     while (true) {
-      RetirementStatus status = queryStatus(channel);
+      RetirementStatus status = channel.queryStatus(callerId, !isRecorded);
       if (!status.equals(previous)) {
         changeNanos = System.nanoTime();
         if (status.phase() == Phase.NOT_RECORDED || status.phase() == Phase.RECORDED) {
@@ -104,7 +102,7 @@ public final class RetireCommand implements Callable<Integer> {
 
   /** Returns whether the machine is released, and throws if it will not be. */
   private boolean hasEnded(RetirementStatus status, Duration unchangedFor) {
-    isRecorded |= status.phase() == Phase.RECORDED;
+    isRecorded |= status.isRecorded();
     boolean isCancelled = isRecorded && unchangedFor.compareTo(CANCELLATION_TIMEOUT) >= 0;
     return switch (status.phase()) {
       case RELEASED -> true;
@@ -126,24 +124,6 @@ public final class RetireCommand implements Callable<Integer> {
         yield false;
       }
     };
-  }
-
-  private RetirementStatus queryStatus(RetirementChannel channel)
-      throws IOException, InterruptedException {
-    channel.writeQuery(
-        new RetirementChannel.Query(callerId, !isRecorded, System.currentTimeMillis()));
-    long startNanos = System.nanoTime();
-    while (System.nanoTime() - startNanos < ANSWER_TIMEOUT.toNanos()) {
-      Thread.sleep(RetirementChannel.POLL_INTERVAL.dividedBy(4));
-      RetirementStatus status = channel.takeAnswer(callerId);
-      if (status != null) {
-        return status;
-      }
-    }
-    return new RetirementStatus(
-        Phase.UNKNOWN,
-        "no replica answers in data_directory=%s; start it with 'kestrel server'"
-            .formatted(channel.dataDirectory()));
   }
 
   private static CommandFailure createFailure(String reason) {

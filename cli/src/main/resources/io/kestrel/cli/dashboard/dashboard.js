@@ -6,7 +6,7 @@ const FETCH_TIMEOUT_MILLIS = 5_000;
 const RATE_WINDOW_SAMPLE_COUNT = 5;
 const LATENCY_WINDOW_SAMPLE_COUNT = 30;
 const MAX_SAMPLE_COUNT = 120;
-const MAX_WARNING_COUNT = 3;
+const MAX_NAMED_REPLICA_COUNT = 2;
 const CHART_HEIGHT = 30;
 
 const STATE_STYLES = {
@@ -22,7 +22,13 @@ const STATE_LABELS = {
   unknown: "no status",
   rejected: "key rejected",
 };
-const ROLE_STYLES = { leader: "accent", follower: "", unreachable: "bad", retiring: "muted" };
+const ROLE_STYLES = {
+  leader: "accent",
+  follower: "",
+  unreachable: "bad",
+  retiring: "muted",
+  spare: "muted",
+};
 
 /** The latest views, oldest first, each with its time, ledger size and rate. */
 const samples = [];
@@ -131,18 +137,20 @@ function listWarnings({ cause, role, warnings }) {
   return role === "unreachable" ? [role] : warnings;
 }
 
-/** A region without any answer is one problem, so its replicas are not listed. */
-function listReplicaProblems(regions) {
-  const problems = regions
-    .filter(({ state }) => state !== "unknown")
-    .flatMap(({ replicas }) => replicas)
-    .map((replica) => [replica.name, listWarnings(replica)])
-    .filter(([, warnings]) => warnings.length > 0)
-    .map(([name, warnings]) => `${name}: ${warnings.join(", ")}`);
-  if (problems.length > MAX_WARNING_COUNT) {
-    problems.splice(MAX_WARNING_COUNT, Infinity, `${problems.length - MAX_WARNING_COUNT} more`);
-  }
-  return problems;
+/** Names every problem of `region`. Replicas that share one are counted, so none hides another. */
+function listProblems(region) {
+  const replicasByProblem = Map.groupBy(region.replicas, (replica) =>
+    listWarnings(replica).join(", "),
+  );
+  replicasByProblem.delete("");
+  return [
+    ...[...replicasByProblem].flatMap(([problem, replicas]) =>
+      replicas.length > MAX_NAMED_REPLICA_COUNT
+        ? [`${replicas.length} replicas of ${region.name}: ${problem}`]
+        : replicas.map(({ name }) => `${name}: ${problem}`),
+    ),
+    ...region.warnings.map((warning) => `${region.name}: ${warning}`),
+  ];
 }
 
 /** Returns a text with every kind of problem, worst first, and the style of the worst. */
@@ -164,7 +172,11 @@ function describeHealth(regions) {
       "warning",
       ({ state, quorum_margin: margin }) => state === "available" && margin <= 0,
     ),
-    ...listReplicaProblems(regions).map((text) => [text, "warning"]),
+    // A region without any answer is one problem, so its replicas are not listed.
+    ...regions
+      .filter(({ state }) => state !== "unknown")
+      .flatMap(listProblems)
+      .map((text) => [text, "warning"]),
     ...describeRegions("Connecting to", "muted", ({ state }) => state === "connecting"),
   ];
   return problems.length > 0

@@ -172,7 +172,7 @@ class ReleasedSandboxTest {
     String description =
         runCommand("proposal", "show", ledger.directory().resolve("proposal.toml"));
 
-    assertThat(description).contains("ResumeBank[bankId=6]");
+    assertThat(description).contains("resume_bank(bank_id=6)");
     assertThat(description.lines()).filteredOn(line -> line.startsWith("Signed by")).hasSize(2);
   }
 

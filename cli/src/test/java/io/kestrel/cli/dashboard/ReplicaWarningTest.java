@@ -19,6 +19,12 @@ class ReplicaWarningTest {
     assertThat(createView(HEALTHY_FIELDS, "", List.of()).warnings()).isEmpty();
   }
 
+  @Test
+  void backlogOfTheBalanceIndexIsNoWarning() {
+    String fields = HEALTHY_FIELDS + ", 'queue_depths': {'balance_index': 1000000}";
+    assertThat(createView(fields, "", List.of()).warnings()).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -27,6 +33,7 @@ class ReplicaWarningTest {
           """
           archive problem | 'sync': {'archive': {'problem': 'cannot read'}}
           archive problem | 'sync': {'archive': {'problem': '', 'damaged_range_count': 1}}
+          packet loss to another region | 'datagram_loss_ratios': {'a:1': 0.01, 'b:1': 0.45}
           disputed state | 'divergence': 'DISPUTED'
           protocol mismatch | 'health': {'mismatched_peers': ['lagos-3']}
           incomplete history or index | 'sync': {'history_complete': false}

@@ -12,6 +12,7 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Member;
 import io.kestrel.support.Json;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
@@ -95,7 +96,8 @@ class VoterDetailsTest {
     assertThat(text.length()).isLessThan(5_000);
     assertThat(text).contains("lagos-4", "accepted").hasLineCount(8).matches("[ -~\\n]*");
     String card =
-        Json.format(RegionView.createActive(ClusterMembership.getDefaultInstance(), status));
+        Json.format(
+            RegionView.createActive(ClusterMembership.getDefaultInstance(), status, Map.of()));
     assertThat(card.length()).isLessThan(5_000);
     assertThat(card).contains("\"state\":\"available\"", "lagos-4");
   }

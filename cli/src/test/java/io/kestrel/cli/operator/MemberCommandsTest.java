@@ -1,5 +1,6 @@
 package io.kestrel.cli.operator;
 
+import static io.kestrel.cli.operator.OperatorTestBase.assertFailure;
 import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -78,6 +79,13 @@ class MemberCommandsTest extends OperatorTestBase {
         "Recorded at position",
         network.addProfile(
             "member", "add", memberFile, "--sign-with", network.getFile("cosigner.key")));
+  }
+
+  @Test
+  void replacementOfADeadVoterNamesTheRemovalThatMustFollow() throws IOException {
+    network.stopReplica("lagos-2");
+    assertThat(network.runApprovedCommand("member", "replace", "lagos-2", startLearner("lagos-5")))
+        .contains("wipe its disk", "kestrel member remove lagos-2");
   }
 
   @Test

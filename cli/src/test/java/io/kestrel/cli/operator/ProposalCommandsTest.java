@@ -1,5 +1,6 @@
 package io.kestrel.cli.operator;
 
+import static io.kestrel.cli.operator.OperatorTestBase.assertFailure;
 import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -43,7 +44,7 @@ class ProposalCommandsTest extends OperatorTestBase {
     assertFailure(2, "expected threshold=2", network.addProfile("auditor", "add", key));
 
     runCommand(network.addProfile("auditor", "add", key, "--propose", file));
-    assertThat(runCommand("proposal", "show", file)).contains("AddAuditor", key);
+    assertThat(runCommand("proposal", "show", file)).contains("add_auditor(key=", key);
     assertFailure(1, "too_few_signatures", network.addProfile("proposal", "submit", file));
 
     Path copy = Files.copy(file, network.getFile("copy.toml"));
@@ -113,7 +114,7 @@ class ProposalCommandsTest extends OperatorTestBase {
         network.addProfile("proposal", "withdraw", hash, approval));
     assertFailure(
         2,
-        "operators of cluster 0",
+        "operators of the region with cluster_id=0",
         network.addProfile("proposal", "withdraw", file, "--of-network", approval));
     network.runApprovedCommand("proposal", "withdraw", file);
 

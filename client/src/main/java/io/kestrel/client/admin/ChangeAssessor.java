@@ -62,6 +62,14 @@ public final class ChangeAssessor {
     return new ChangeAssessor(answer.value(), laterConfigurations).assessCommand(command);
   }
 
+  /** Returns the progress of the removal of the member {@code name}, whoever has requested it. */
+  public static ChangeProgress assessRemoval(
+      int clusterId, String name, Verified<AgreedMembership> answer) {
+    var removal =
+        new Command(new Scope.RegionScope(clusterId), 0, List.of(new RemoveMember(name, true)));
+    return assessProgress(removal, 0, answer, List.of());
+  }
+
   /** Returns whether all of {@code command} takes effect with its entry. */
   static boolean isImmediate(Command command) {
     return command.operations().stream()
@@ -192,7 +200,8 @@ public final class ChangeAssessor {
             name + " no longer votes, and is erasing its keys and handing over its history.")
         : new ChangeProgress(
             State.COMPLETED,
-            name + " has left, but does not respond and may still hold keys: wipe its disk.");
+            "%s has left, but does not respond and may still hold keys: wipe its disk. Then run 'kestrel member remove %s', unless the region has a rotation policy."
+                .formatted(name, name));
   }
 
   private static long countRetiringMembers(ClusterMembership cluster) {

@@ -6,6 +6,11 @@ package io.kestrel.core.membership;
  * @param detail for an operator: why it is refused, or what it waits for
  */
 public record RetirementStatus(Phase phase, String detail) {
+  /** Returns whether the replica needs no further request. */
+  public boolean isRecorded() {
+    return phase == Phase.RECORDED || phase == Phase.RELEASING || phase == Phase.RELEASED;
+  }
+
   /** The steps of a retirement. */
   public enum Phase {
     /** The ledger would not record the request. */

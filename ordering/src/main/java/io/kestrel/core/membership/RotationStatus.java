@@ -30,6 +30,11 @@ public record RotationStatus(
   /** Covers every former voter that the ledger still lists. */
   static final int MAX_ROW_COUNT = Configuration.MAX_RETIRING_COUNT;
 
+  /** Returns whether the region has a policy, a spare or a pause. */
+  public boolean hasSettings() {
+    return policy != null || spareCount > 0 || paused;
+  }
+
   /** Returns the policy and any pause, in words for an operator. */
   public String describePolicy() {
     String text =

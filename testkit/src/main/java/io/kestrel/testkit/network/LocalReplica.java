@@ -1,5 +1,6 @@
 package io.kestrel.testkit.network;
 
+import io.kestrel.server.RetirementChannel;
 import io.kestrel.server.monitoring.DurationTotal;
 import io.kestrel.testkit.agent.AgentInstruction.Impairments;
 import io.kestrel.testkit.agent.Observation;
@@ -88,6 +89,14 @@ public final class LocalReplica {
     processes.add(current);
     if (suspensionCount > 0) {
       supervisor.setSuspended(process, true);
+    }
+  }
+
+  /** Does what {@code kestrel member retire} does, until the ledger has recorded the request. */
+  public void requestRetirement() throws IOException, InterruptedException {
+    RetirementChannel channel = new RetirementChannel(getDataDirectory());
+    while (!channel.queryStatus(plan.getName(), /* submitsRequest= */ true).isRecorded()) {
+      // A refusal is repeated too: the replica may have yet to execute the approval of the spares.
     }
   }
 

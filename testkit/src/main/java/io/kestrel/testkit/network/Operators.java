@@ -6,13 +6,15 @@ import io.kestrel.client.admin.ChangeAssessor;
 import io.kestrel.client.admin.ChangeProgress;
 import io.kestrel.client.admin.MembershipViews;
 import io.kestrel.protocol.api.ClusterMembership;
-import io.kestrel.protocol.command.Command;
 import io.kestrel.protocol.command.MemberOperation;
 import io.kestrel.protocol.command.Operation;
 import io.kestrel.protocol.command.RegionOperation;
+import io.kestrel.protocol.command.RotationOperation;
+import io.kestrel.protocol.command.RotationPolicy;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.command.SetArchive;
 import io.kestrel.protocol.membership.Configuration;
+import io.kestrel.protocol.membership.Member;
 import io.kestrel.testkit.fixture.CommandSigner;
 import java.util.List;
 import java.util.function.Predicate;
@@ -53,7 +55,7 @@ public final class Operators {
 
   /**
    * Returns once a removed voter has erased its keys, and f + 1 voters of its cluster confirm that
-   * they store the history. The voter must be running, since it reports the erasure itself.
+   * they store the history. Without a rotation policy, the voter must be running.
    */
   public void awaitRelease(ReplicaPlan removed) throws InterruptedException {
     ClientPool.retryUntil(
@@ -78,12 +80,7 @@ public final class Operators {
 
   private static ChangeProgress assessRemoval(
       ReplicaPlan removed, Verified<AgreedMembership> answer) {
-    Command removal =
-        new Command(
-            new Scope.RegionScope(removed.clusterId()),
-            0,
-            List.of(new MemberOperation.RemoveMember(removed.getName(), true)));
-    return ChangeAssessor.assessProgress(removal, 0, answer, List.of());
+    return ChangeAssessor.assessRemoval(removed.clusterId(), removed.getName(), answer);
   }
 
   public void addRegion(List<ReplicaPlan> voters, String viaRegion) throws InterruptedException {
@@ -99,6 +96,17 @@ public final class Operators {
         viaRegion,
         first.clusterId(),
         cluster -> cluster.getState() == ClusterMembership.State.STATE_ACTIVE);
+  }
+
+  /** Approves spares of one region without an expiry, and sets its policy. */
+  public void approveSpares(List<ReplicaPlan> spares, RotationPolicy policy)
+      throws InterruptedException {
+    ReplicaPlan first = spares.getFirst();
+    Scope scope = new Scope.RegionScope(first.clusterId());
+    List<Member> members = spares.stream().map(ReplicaPlan::member).toList();
+    executeOperation(
+        scope, new RotationOperation.ApproveSpares(members, Long.MAX_VALUE), first.region());
+    executeOperation(scope, new RotationOperation.SetRotationPolicy(policy), first.region());
   }
 
   public void setArchive(String region, SetArchive settings) throws InterruptedException {
@@ -121,6 +129,14 @@ public final class Operators {
       throws InterruptedException {
     Scope scope = new Scope.RegionScope(replica.clusterId());
     executeOperation(scope, change, replica.region());
+    return awaitVoter(replica, becomesVoter);
+  }
+
+  /**
+   * Returns the first configuration that lists {@code replica}, or else the first that does not.
+   */
+  public Configuration awaitVoter(ReplicaPlan replica, boolean becomesVoter)
+      throws InterruptedException {
     return ClientPool.retryUntil(
         () -> clients.getConnection(replica.region()).getConfiguration(replica.clusterId(), 0),
         configuration ->

@@ -8,6 +8,11 @@ import io.kestrel.testkit.network.ReplicaPlan;
 import io.kestrel.testkit.workload.Action;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Changes the voters of a region and the set of regions, and starts and stops their processes. */
@@ -20,6 +25,7 @@ final class ChangeActions {
   private final Operators operators;
   private final @Nullable ArchiveSetup archives;
   private final RunClock clock;
+  private final Map<String, Queue<ReplicaPlan>> unstartedSparesByRegion = new ConcurrentHashMap<>();
 
   ChangeActions(
       LocalNetwork network,
@@ -50,7 +56,43 @@ final class ChangeActions {
     execution.markCompleted(clock.getSeconds());
   }
 
-  /** Runs a {@code leave} or a {@code replace}. */
+  /** Starts the spares that will be warm. Each replacement starts one more. */
+  void approveSpares(EventExecution execution, Action.ApproveSpares approval)
+      throws IOException, InterruptedException {
+    getUnstartedSpares(approval.region()).addAll(execution.getNewReplicas());
+    for (int count = 0; count < approval.policy().warmSpareCount(); count++) {
+      startNextSpare(approval.region());
+    }
+    operators.approveSpares(execution.getNewReplicas(), approval.policy());
+    execution.markCompleted(clock.getSeconds());
+  }
+
+  private Queue<ReplicaPlan> getUnstartedSpares(String region) {
+    return unstartedSparesByRegion.computeIfAbsent(region, _ -> new ConcurrentLinkedQueue<>());
+  }
+
+  private void startNextSpare(String region) throws IOException {
+    network.startReplicas(Stream.ofNullable(getUnstartedSpares(region).poll()).toList());
+  }
+
+  /** Makes the region's policy replace {@code voter}, and returns once {@code spare} votes. */
+  private void rotateVoter(ReplicaPlan voter, ReplicaPlan spare, Action.Trigger trigger)
+      throws IOException, InterruptedException {
+    List<LocalReplica> machines = network.findReplicas(List.of(voter));
+    if (trigger == Action.Trigger.DEATH) {
+      tracker.changeStateBySignal(
+          state -> state.setEffect(voter, new Action.Kill(Action.Disk.EMPTY), true),
+          () -> machines.forEach(LocalReplica::kill));
+    } else {
+      for (LocalReplica machine : machines) {
+        machine.requestRetirement();
+      }
+    }
+    operators.awaitVoter(spare, true);
+    startNextSpare(voter.region());
+  }
+
+  /** Runs a {@code leave}, a {@code replace}, a {@code retire} or a {@code destroy}. */
   void removeVoters(EventExecution execution, Action.OnReplicas action)
       throws IOException, InterruptedException {
     List<ReplicaPlan> targets = selector.claimTargets(execution, action);
@@ -59,11 +101,13 @@ final class ChangeActions {
       ReplicaPlan voter = targets.get(i);
       List<ReplicaPlan> learners = execution.getNewReplicas().stream().skip(i).limit(1).toList();
       tracker.changeState(state -> state.setMembershipChanging(voter.region(), true));
-      network.startReplicas(learners);
-      if (learners.isEmpty()) {
+      if (!(action.effect() instanceof Action.Replace(Action.Trigger trigger))) {
         operators.removeMember(voter);
-      } else {
+      } else if (trigger == Action.Trigger.OPERATORS) {
+        network.startReplicas(learners);
         operators.replaceMember(voter, learners.getFirst());
+      } else {
+        rotateVoter(voter, learners.getFirst(), trigger);
       }
       tracker.changeState(
           state -> {

@@ -9,6 +9,7 @@ import io.kestrel.client.GroupProposal;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.consensus.AgreementEngines;
+import io.kestrel.protocol.command.RotationPolicy;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.entry.ResultCode;
@@ -45,6 +46,7 @@ import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -60,6 +62,8 @@ public final class Demo {
   private static final int REPLICAS_PER_REGION = 4;
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final Duration OUTAGE_SUBMIT_TIMEOUT = Duration.ofSeconds(2);
+  private static final RotationPolicy ROTATION_POLICY =
+      new RotationPolicy(20, TimeUnit.SECONDS.toMillis(5), RotationPolicy.NO_MAX_AGE, 1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   private final NetworkPlan plan;
@@ -215,15 +219,22 @@ public final class Demo {
             .filter(voter -> voter.getName().equals(leaderName))
             .findAny()
             .orElseThrow();
-    print("%n4. Replace %s, the leader, with a new machine", leaderName);
+    print(
+        "%n4. Kill %s, the leader; its region replaces it with a spare, without an operator",
+        leaderName);
     network.startReplicas(List.of(learner));
     Operators operators = new Operators(plan, clients, signer);
-    Configuration configuration = operators.replaceMember(leader, learner);
-    voters.set(voters.indexOf(leader), learner);
-    print("   %s has synced and votes in epoch %d.", learner.getName(), configuration.epoch());
-    operators.awaitRelease(leader);
+    operators.approveSpares(List.of(learner), ROTATION_POLICY);
+    print("   The operators have approved %s as a spare, and set a policy.", learner.getName());
     network.findReplicas(List.of(leader)).forEach(LocalReplica::kill);
-    print("   %s has erased its keys and is switched off.", leaderName);
+    settleTransfer(FRANKFURT, createTransfer(FRANKFURT));
+    Configuration configuration = operators.awaitVoter(learner, true);
+    voters.set(voters.indexOf(leader), learner);
+    print(
+        "   A quorum has found %s unreachable. %s has synced and votes in epoch %d.",
+        leaderName, learner.getName(), configuration.epoch());
+    operators.awaitRelease(leader);
+    print("   Enough voters store the history of %s, so its disk may be wiped.", leaderName);
     settleTransfer(FRANKFURT, createTransfer(FRANKFURT));
   }
 

@@ -1,5 +1,7 @@
 package io.kestrel.testkit.runner;
 
+import static java.util.Objects.requireNonNull;
+
 import io.kestrel.testkit.history.EventRecord;
 import io.kestrel.testkit.network.NetworkPlan;
 import io.kestrel.testkit.network.ReplicaPlan;
@@ -7,8 +9,12 @@ import io.kestrel.testkit.traffic.Seeds;
 import io.kestrel.testkit.workload.Action;
 import io.kestrel.testkit.workload.Event;
 import io.kestrel.testkit.workload.Workload;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -39,12 +45,16 @@ final class EventExecution {
   /** Prepares the workload's events, and adds the replicas that they start to {@code plan}. */
   static List<EventExecution> planEvents(Workload workload, NetworkPlan plan) {
     List<EventExecution> executions = new ArrayList<>();
+    Map<String, Deque<ReplicaPlan>> sparesByRegion = new HashMap<>();
     for (Event event : workload.events()) {
       RandomGenerator random =
           Seeds.createRandom(workload.seed(), Seeds.Purpose.EVENT_TARGETS, 0, executions.size());
       executions.add(
           new EventExecution(
-              executions.size(), event, planNewReplicas(event.action(), plan), random));
+              executions.size(),
+              event,
+              planNewReplicas(event.action(), plan, sparesByRegion),
+              random));
     }
     return executions;
   }
@@ -110,11 +120,21 @@ final class EventExecution {
         event.actionName(), event.findRegion(), names, startedSeconds, completedSeconds, error);
   }
 
-  private static List<ReplicaPlan> planNewReplicas(Action action, NetworkPlan plan) {
+  private static List<ReplicaPlan> planNewReplicas(
+      Action action, NetworkPlan plan, Map<String, Deque<ReplicaPlan>> sparesByRegion) {
     return switch (action) {
       case Action.Join(String region, int count) -> planLearners(plan, region, count);
-      case Action.OnReplicas(String region, _, int count, Action.Replace _) ->
-          planLearners(plan, region, count);
+      case Action.ApproveSpares(String region, int count, _) -> {
+        List<ReplicaPlan> spares = planLearners(plan, region, count);
+        sparesByRegion.computeIfAbsent(region, _ -> new ArrayDeque<>()).addAll(spares);
+        yield spares;
+      }
+      case Action.OnReplicas(String region, _, int count, Action.Replace replace) ->
+          replace.trigger() == Action.Trigger.OPERATORS
+              ? planLearners(plan, region, count)
+              : Stream.generate(requireNonNull(sparesByRegion.get(region))::removeFirst)
+                  .limit(count)
+                  .toList();
       case Action.AddRegion(String region, int count) -> plan.planRegion(region, count);
       default -> List.of();
     };

@@ -77,6 +77,7 @@ final class EventRunner {
         case Action.OnReplicas action when isChange(action) ->
             changes.removeVoters(execution, action);
         case Action.OnReplicas action -> faults.runFault(execution, action);
+        case Action.ApproveSpares approval -> changes.approveSpares(execution, approval);
         case Action.Join _ -> changes.addVoters(execution);
         case Action.AddRegion _ -> changes.addRegion(execution);
         case Action.RetireRegion retirement -> changes.retireRegion(execution, retirement);
@@ -97,6 +98,7 @@ final class EventRunner {
     return switch (action) {
       case Action.Partition _ -> null;
       case Action.OnReplicas onReplicas -> isChange(onReplicas) ? onReplicas.region() : null;
+      case Action.ApproveSpares approval -> approval.region();
       case Action.Join join -> join.region();
       case Action.AddRegion _, Action.RetireRegion _ -> TOPOLOGY_QUEUE;
     };

@@ -1,5 +1,6 @@
 package io.kestrel.testkit.workload;
 
+import io.kestrel.protocol.command.RotationPolicy;
 import io.kestrel.testkit.fixture.StateCorruption;
 import java.util.List;
 
@@ -17,6 +18,9 @@ public sealed interface Action {
 
   /** Operators add {@code count} voters, one after another. */
   record Join(String region, int count) implements Action {}
+
+  /** Operators approve {@code count} spares, and set the region's rotation policy. */
+  record ApproveSpares(String region, int count, RotationPolicy policy) implements Action {}
 
   /** A new cluster joins the network. */
   record AddRegion(String region, int replicaCount) implements Action {}
@@ -69,8 +73,19 @@ public sealed interface Action {
   /** Operators remove the voter. */
   record Leave() implements Effect {}
 
-  /** Operators sync a learner and swap it for the voter. */
-  record Replace() implements Effect {}
+  /** A learner takes over from the voter. */
+  record Replace(Trigger trigger) implements Effect {
+    public Replace() {
+      this(Trigger.OPERATORS);
+    }
+  }
+
+  /** What causes a replacement. All but the operators' command use the region's next spare. */
+  enum Trigger {
+    OPERATORS,
+    RETIREMENT,
+    DEATH
+  }
 
   /** Which voters an action may choose. With {@code LEADER}, any further ones are followers. */
   enum Target {

@@ -23,6 +23,7 @@ public record Event(String actionName, Action action, double startSeconds, doubl
     return switch (action) {
       case Action.Partition _ -> null;
       case Action.OnReplicas onReplicas -> onReplicas.region();
+      case Action.ApproveSpares approval -> approval.region();
       case Action.Join join -> join.region();
       case Action.AddRegion addition -> addition.region();
       case Action.RetireRegion retirement -> retirement.region();

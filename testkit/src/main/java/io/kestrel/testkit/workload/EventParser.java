@@ -6,6 +6,8 @@ import static io.kestrel.testkit.workload.WorkloadParser.MAX_SECONDS;
 import static io.kestrel.testkit.workload.WorkloadParser.MIN_REPLICAS;
 import static java.util.Objects.requireNonNull;
 
+import io.kestrel.protocol.command.RotationOperation;
+import io.kestrel.protocol.command.RotationPolicy;
 import io.kestrel.support.TomlValue;
 import io.kestrel.testkit.fixture.StateCorruption;
 import io.kestrel.testkit.workload.Action.Disk;
@@ -14,6 +16,7 @@ import io.kestrel.testkit.workload.Action.OnReplicas;
 import io.kestrel.testkit.workload.Action.Target;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +33,7 @@ import java.util.stream.Stream;
  */
 final class EventParser {
   private static final int MAX_EVENTS = 10_000;
+  private static final double DEFAULT_UNREACHABLE_SECONDS = 10;
   private static final double MAX_CLOCK_OFFSET_SECONDS = 1e9;
   private static final List<String> TARGET_KEYS = List.of("region", "target", "count", "every_s");
 
@@ -40,6 +44,7 @@ final class EventParser {
   private final double durationSeconds;
   private final Map<String, Syntax> syntaxByAction = new TreeMap<>();
   private final Map<String, Integer> voterCounts;
+  private final Map<String, Integer> spareCounts = new HashMap<>();
   private final Set<String> usedRegionNames;
 
   EventParser(Topology topology, double durationSeconds) {
@@ -134,6 +139,12 @@ final class EventParser {
     defineAction("join", TARGET_KEYS, this::parseJoin);
     defineAction("leave", TARGET_KEYS, this::parseLeave);
     defineAction("replace", TARGET_KEYS, table -> parseTargets(table, new Action.Replace()));
+    defineAction(
+        "approve_spares",
+        List.of("region", "count", "max_changes_per_hour", "unreachable_after_s", "warm_spares"),
+        this::parseApproval);
+    defineAction("retire", TARGET_KEYS, table -> parseRotation(table, Action.Trigger.RETIREMENT));
+    defineAction("destroy", TARGET_KEYS, table -> parseRotation(table, Action.Trigger.DEATH));
     defineAction("add_region", List.of("region", "replicas"), this::parseAddRegion);
     defineAction("retire_region", List.of("region", "successor"), this::parseRetireRegion);
   }
@@ -170,6 +181,44 @@ final class EventParser {
     int count = table.getChild("count").getInt(1, MAX_REPLICAS, 1);
     changeVoterCount(table, region, count);
     return new Action.Join(region, count);
+  }
+
+  private Action parseApproval(TomlValue table) {
+    String region = parseRegion(table.getChild("region"));
+    int unusedCount = spareCounts.getOrDefault(region, 0);
+    int count = table.getChild("count").getInt(1, RotationOperation.MAX_SPARE_COUNT - unusedCount);
+    spareCounts.put(region, unusedCount + count);
+    double unreachableSeconds =
+        table
+            .getChild("unreachable_after_s")
+            .getNumber(
+                RotationPolicy.MIN_UNREACHABLE_MILLIS / 1e3,
+                MAX_SECONDS,
+                DEFAULT_UNREACHABLE_SECONDS);
+    int maxRate = RotationPolicy.MAX_CHANGES_PER_HOUR;
+    return new Action.ApproveSpares(
+        region,
+        count,
+        new RotationPolicy(
+            table.getChild("max_changes_per_hour").getInt(1, maxRate, maxRate),
+            Math.round(unreachableSeconds * 1e3),
+            RotationPolicy.NO_MAX_AGE,
+            table
+                .getChild("warm_spares")
+                .getInt(
+                    1,
+                    RotationPolicy.MAX_WARM_SPARE_COUNT,
+                    RotationPolicy.DEFAULT_WARM_SPARE_COUNT)));
+  }
+
+  private Action parseRotation(TomlValue table, Action.Trigger trigger) {
+    OnReplicas action = parseTargets(table, new Action.Replace(trigger));
+    table
+        .getChild("region")
+        .require(
+            spareCounts.merge(action.region(), -action.count(), Integer::sum) >= 0,
+            "a region with an unused spare for each replacement; see the action approve_spares");
+    return action;
   }
 
   private Action parseLeave(TomlValue table) {

@@ -28,6 +28,7 @@ final class MutationCatalog {
             listMergeMutations(),
             listNetworkEpochMutations(),
             MembershipMutations.listMutations(),
+            RotationMutations.listMutations(),
             HandoverMutations.listMutations(),
             TimeoutMutations.listMutations(),
             RoleMutations.listMutations(),

@@ -103,14 +103,13 @@ class SpareRotationTest {
     startNetwork(4, 4, 4);
     rotation.waitUntilWarm(rotation.addSpares(1).getFirst());
     Set<Host> hosts = Set.of(voters.get(2).getHost(), voters.get(3).getHost());
-    Cancellable outage =
-        simulation.getLinks().cutLinks((from, to) -> hosts.contains(from) && !hosts.contains(to));
+    Cancellable outage = simulation.getLinks().cutLinks((from, _) -> hosts.contains(from));
     rotation.runFor(UNREACHABLE_TIMEOUT.multipliedBy(2));
-    // One of the two returns later, but well within the timeout.
+    // One of the two returns later, but within the timeout.
     Cancellable delay =
         simulation.getLinks().cutLinks((from, _) -> from.equals(voters.get(3).getHost()));
     outage.cancel();
-    rotation.runFor(Duration.ofMillis(1500));
+    rotation.runFor(Duration.ofMillis(3500));
     delay.cancel();
     rotation.runFor(UNREACHABLE_TIMEOUT);
     assertThat(simulation.getVoters(0)).isEqualTo(voters);

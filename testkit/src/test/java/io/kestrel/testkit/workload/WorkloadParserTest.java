@@ -142,6 +142,8 @@ class WorkloadParserTest {
           events = [{ at_s = 1, action = "pause", region = "lagos", disk = "old" }] | unknown key events[0].disk
           events = [{ at_s = 1, action = "slow", region = "lagos" }] | events[0].cpu_share is missing
           events = [{ at_s = 1, action = "leave", region = "lagos" }] | this change leaves 3
+          events = [{ at_s = 1, action = "retire", region = "lagos" }] | an unused spare for each replacement
+          events = [{ at_s = 1, action = "approve_spares", region = "lagos", count = 1, unreachable_after_s = 1 }] | events[0].unreachable_after_s=1
           events = [{ at_s = 1, action = "partition", sides = [["lagos"], ["lagos"]] }] | events[0].sides[1][0]
           events = [{ at_s = 1, action = "add_region", region = "lagos", replicas = 4 }] | a name that no region has had
           events = [{ at_s = 1, action = "retire_region", region = "lagos", successor = "lagos" }] | events[0].successor
