@@ -17,6 +17,7 @@ const SCREENSHOTS = join(import.meta.dirname, "../../../target/screenshots");
 
 const directory = mkdtempSync(join(tmpdir(), "kestrel-dashboard-"));
 const pageErrors = [];
+const spares = [];
 let browser;
 let page;
 let url;
@@ -57,6 +58,7 @@ before(async () => {
 
 after(async () => {
   await browser?.close();
+  await Promise.all(spares.map((spare) => spare.kill() && once(spare, "exit")));
   await runKestrel("dev down --directory .");
   rmSync(directory, { recursive: true });
 });
@@ -164,7 +166,9 @@ test("shows why a dead voter's replacement waits, and then its released disk", a
   await waitForText("article", /sydney-6spare.*2 spare\(s\), 0 warm/);
   await saveScreenshot("rotation");
 
-  await runKestrel("dev up --directory . --replica sydney-6,sydney-7");
+  for (const name of ["sydney-6", "sydney-7"]) {
+    spares.push(spawn(KESTREL, ["server", "--config", name], { cwd: directory, stdio: "ignore" }));
+  }
   await waitForText("article", /sydney-2 \(key \w{8}\) has left: unreachable. Its disk may be/);
   await waitForText("#health", "All regions accept writes");
 });

@@ -5,6 +5,7 @@ import static io.kestrel.cli.training.EmbeddedNetwork.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.cli.CommandResult;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,24 @@ class RotationCommandsTest extends OperatorTestBase {
     waitUntil(() -> readStatus().matches("(?s).*lagos-1 +\\w{8} +retirement +may be wiped.*"));
     assertFailure(1, "is or was a voter", approve("spare", "approve", used));
     assertRetirementFails("lagos-1", "no replica answers");
+  }
+
+  /** The last spare has the name of a former voter, and knows only addresses that are gone. */
+  @Test
+  void spareWithAReusedNameFindsARegionWhoseFirstVotersHaveAllLeft() throws Exception {
+    runCommand(approve(createPolicy("20", "1m")));
+    for (int number = 1; number <= 4; number++) {
+      String spareName = "spare-" + number;
+      network.runApprovedCommand("spare", "approve", network.createReplica("lagos", spareName));
+      network.startReplica(spareName);
+      waitUntil(() -> readStatus().contains(spareName + " (warm)"));
+      runCommand("member", "retire", "--config", network.getFile("lagos-" + number));
+      network.stopReplica("lagos-" + number);
+    }
+    Files.move(network.getFile("lagos-1"), network.getFile("wiped"));
+    network.runApprovedCommand("spare", "approve", network.createReplica("lagos", "lagos-1"));
+    network.startReplica("lagos-1");
+    waitUntil(() -> readStatus().contains("lagos-1 (warm)"));
   }
 
   private static Object[] createPolicy(String rate, String timeout) {
