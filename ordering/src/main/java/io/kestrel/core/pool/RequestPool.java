@@ -64,9 +64,6 @@ public final class RequestPool implements ChainListener {
   private static final long PURGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final long RETURN_CHECK_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** How long a voter keeps a bundle's request that nothing has proved or proposed. */
-  private static final long MAX_HELD_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   private final ChainStore chains;
   private final ViewHolder views;
   private final AdmissionPolicy admission;
@@ -657,12 +654,8 @@ public final class RequestPool implements ChainListener {
   }
 
   private boolean isObsolete(PendingRequest pending, long nowNanos) {
-    long maxAgeNanos = PURGE_INTERVAL_NANOS;
-    if (isProposable(pending)) {
-      maxAgeNanos = MAX_AGE_NANOS;
-    } else if (!pending.isComplete()) {
-      maxAgeNanos = MAX_HELD_AGE_NANOS;
-    }
+    long maxAgeNanos =
+        pending.isComplete() && !isProposable(pending) ? PURGE_INTERVAL_NANOS : MAX_AGE_NANOS;
     return !pending.isInProgress()
         && (nowNanos - pending.arrivalNanos > maxAgeNanos
             || isExpired(pending)
