@@ -234,3 +234,16 @@ tests:
         exp_alerts:
           - exp_labels: {region: lagos, severity: warning}
             exp_annotations: {summary: "A change of the voters of lagos is stuck. kestrel status says why."}
+
+  - name: a short overload does not alert, and a lasting one does although its limit changes
+    interval: 15s
+    input_series:
+      - {series: 'kestrel_admission_headroom_ratio{region="lagos", instance="a", limited_by="certification"}', values: 0.9x10 0x2 0.9x10 0x5 stale}
+      - {series: 'kestrel_admission_headroom_ratio{region="lagos", instance="a", limited_by="execution"}', values: _x31 0x20}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: KestrelRegionNearCapacity, exp_alerts: []}
+      - eval_time: 10m
+        alertname: KestrelRegionNearCapacity
+        exp_alerts:
+          - exp_labels: {region: lagos, severity: warning}
+            exp_annotations: {summary: "lagos has little headroom. kestrel status shows what limits it, and the throttled banks."}

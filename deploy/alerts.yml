@@ -108,6 +108,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} lacks history and fetches none."
+      - alert: KestrelRegionNearCapacity
+        expr: min by (region) (avg_over_time((min by (region, instance) (kestrel_admission_headroom_ratio))[2m:15s])) < 0.3
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.region }} has little headroom. kestrel status shows what limits it, and the throttled banks."
       - record: kestrel:rotation_enabled
         expr: quantile by (region) (0.5, max by (region, instance) (kestrel_rotation_policy_checksum > bool 0)) > 0.5
       - alert: KestrelSparePoolLow

@@ -131,7 +131,7 @@ public final class ClientService implements SessionAcceptor, ExecutionToApi, Ord
     this.router =
         new CallRouter(
             state,
-            new ReadAdmission(steps.execution, scheduler),
+            new ReadAdmission(steps.execution, gate::isOverloaded, scheduler),
             steps,
             new Submissions(state, backend.submissions(), gate, certifier, environment),
             new Feeds(state, store, steps.execution),

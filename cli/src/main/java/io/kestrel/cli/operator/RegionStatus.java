@@ -554,6 +554,10 @@ public record RegionStatus(
             voter.describeProblems());
       }
     }
-    return voters + "\n" + regions + RotationText.formatTables(statuses);
+    return voters
+        + "\n"
+        + regions
+        + LoadText.formatTable(statuses)
+        + RotationText.formatTables(statuses);
   }
 }

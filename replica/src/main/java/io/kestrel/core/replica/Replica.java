@@ -289,6 +289,7 @@ public final class Replica {
         TimeUnit.NANOSECONDS.toMillis(ordering.ownChain.availability.getUnorderedNanos()),
         findWriteRefusal(),
         api.statusPublisher.getCommitLatency(),
+        api.statusPublisher.getAdmissionStatus(),
         getSyncStatus(),
         ordering.membership.getStatus(),
         getExecutionStatus().divergence(),
@@ -324,6 +325,8 @@ public final class Replica {
   private Map<String, Long> measureQueueDepths() {
     Map<String, Long> depths = new TreeMap<>(ordering.ownChain.requests.measureQueueDepths());
     depths.putAll(links.measureQueueDepths());
+    depths.put(
+        "admission_requests", (long) api.statusPublisher.getAdmissionStatus().queuedRequestCount());
     depths.put("vote_writes", state.log.countPendingVoteWrites());
     depths.put(
         "balance_index",

@@ -5,6 +5,7 @@ import io.kestrel.core.execution.sync.SyncStatus;
 import io.kestrel.core.health.HealthStatus;
 import io.kestrel.core.membership.MembershipStatus;
 import io.kestrel.core.proposal.OrderingStatus;
+import io.kestrel.core.stage.AdmissionStatus;
 import io.kestrel.core.stage.Refusal;
 import io.kestrel.protocol.runtime.LatencyHistogram;
 import java.util.List;
@@ -31,6 +32,7 @@ public record ReplicaStatus(
     long unorderedMillis,
     @Nullable Refusal writeRefusal,
     LatencyHistogram.Totals commitLatency,
+    AdmissionStatus admission,
     SyncStatus sync,
     MembershipStatus membership,
     DivergenceStatus divergence,

@@ -9,6 +9,7 @@ import io.kestrel.core.replica.ReplicaStatus;
 import io.kestrel.core.replica.ReplicaStatus.ChainStatus;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.runtime.Workers.Pool;
+import io.kestrel.core.stage.AdmissionStatus;
 import io.kestrel.core.stage.StageId;
 import io.kestrel.ledger.MemberRole;
 import io.kestrel.server.api.ApiEndpoint;
@@ -69,6 +70,7 @@ public final class ReplicaMetrics {
     if (status.ordering() != null) {
       addOrderingMetrics(page, status.ordering(), status.health());
     }
+    addAdmissionMetrics(page, status.admission());
     addSyncMetrics(page, status.sync());
     addDivergenceMetrics(page, status.divergence());
     HealthMetrics.addMetrics(page, status.health());
@@ -85,6 +87,22 @@ public final class ReplicaMetrics {
     addStageMetrics(page);
     page.addValues("kestrel_events_total", "Events and rejected inputs.", "event", log.getCounts());
     return page.formatText();
+  }
+
+  private static void addAdmissionMetrics(MetricsPage page, AdmissionStatus status) {
+    page.addValue(
+        "kestrel_settled_per_second",
+        "The transfers of this replica's clients that executed in the last second.",
+        status.settledPerSecond());
+    page.addValues(
+        "kestrel_admission_headroom_ratio",
+        "The unused part of the fuller admission window.",
+        "limited_by",
+        Map.of(status.limitedBy(), 1 - status.utilization()));
+    page.addValue(
+        "kestrel_throttled_banks",
+        "The banks that have used up their share here.",
+        status.throttledBankCount());
   }
 
   private static void addLedgerMetrics(MetricsPage page, ReplicaStatus status) {

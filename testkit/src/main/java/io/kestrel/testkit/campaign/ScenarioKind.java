@@ -19,6 +19,8 @@ public enum ScenarioKind {
   MOVES,
   COMBINED,
   ACCEPTORS,
+  /** {@link #FAULTS} while one region gets more requests than it can check. */
+  OVERLOAD,
   /** {@link #COMBINED} with uniform draws of absences, which may follow a move closely, or none. */
   ABSENCES,
   /** {@link #MIXED} with reservations, groups, returns and freezes in its traffic. */
@@ -46,6 +48,7 @@ public enum ScenarioKind {
       case COMBINED -> new CombinedScenario(seed);
       case ABSENCES -> new CombinedScenario(seed, /* hasUniformAbsences= */ true);
       case ACCEPTORS -> new AcceptorScenario(seed);
+      case OVERLOAD -> new OverloadFaultScenario(seed);
       case RUNS -> new IdRunScenario(seed);
     };
   }

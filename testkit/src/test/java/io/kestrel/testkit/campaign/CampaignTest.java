@@ -92,6 +92,14 @@ class CampaignTest {
   }
 
   @Test
+  void overloadWithFaultsKeepsThePromises() {
+    Campaign.Result result = Campaign.runSeeds(ScenarioKind.OVERLOAD, 1, 6, _ -> {});
+
+    assertThat(result.failureBySeed()).isEmpty();
+    assertThat(result.seedCountByEvent()).containsKey("share_imposed");
+  }
+
+  @Test
   void regionsCommitByCertifiedRunsWhileOldEntriesAreWithheld() {
     Campaign.Result result = Campaign.runSeeds(ScenarioKind.RUNS, 1, 40, _ -> {});
 

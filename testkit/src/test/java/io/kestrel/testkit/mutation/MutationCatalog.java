@@ -31,6 +31,7 @@ final class MutationCatalog {
             RotationMutations.listMutations(),
             HandoverMutations.listMutations(),
             TimeoutMutations.listMutations(),
+            AdmissionMutations.listMutations(),
             RoleMutations.listMutations(),
             SettlementMutations.listMutations(),
             CommandMutations.listMutations(),

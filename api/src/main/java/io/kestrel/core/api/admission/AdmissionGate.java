@@ -42,6 +42,8 @@ public final class AdmissionGate {
   /** The share ends once no bank has been near it, and nothing has waited, for this long. */
   private static final long SHARE_RETENTION_NANOS = MILLISECONDS.toNanos(500);
 
+  private static final long LASTING_OVERLOAD_NANOS = MILLISECONDS.toNanos(2_000);
+
   /** Longer than a change of leader, and than the burst that precedes the first share. */
   private static final long QUEUE_TIMEOUT_NANOS = MILLISECONDS.toNanos(2_000);
 
@@ -70,6 +72,7 @@ public final class AdmissionGate {
   /** In the unit of {@link #policy}; 0 while there is no limit. */
   private long share;
 
+  private long shareStartNanos;
   private long lastUpdateNanos;
   private long lastNeededNanos;
   private boolean isUpdateScheduled;
@@ -91,9 +94,9 @@ public final class AdmissionGate {
     this.statusNanos = scheduler.getMonotonicNanos();
   }
 
-  /** Returns whether a share is in force. */
+  /** Returns whether a share has been in force for longer than a stall's backlog explains. */
   public boolean isOverloaded() {
-    return share > 0;
+    return share > 0 && scheduler.getMonotonicNanos() - shareStartNanos >= LASTING_OVERLOAD_NANOS;
   }
 
   /**
@@ -277,6 +280,7 @@ public final class AdmissionGate {
       return;
     }
     if (share == 0) {
+      shareStartNanos = nowNanos;
       diagnostics.countEvent("share_imposed");
     }
     share =

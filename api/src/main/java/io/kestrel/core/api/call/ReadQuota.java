@@ -66,8 +66,8 @@ public final class ReadQuota {
     return tokens.tryAcquire();
   }
 
-  public boolean tryCountGuaranteedRead() {
-    return guaranteedReads.tryAcquire();
+  public boolean tryCountGuaranteedReads(int readCount) {
+    return guaranteedReads.tryAcquire(readCount);
   }
 
   /** Charges the memory of {@code call} until {@link #releaseCall}. */

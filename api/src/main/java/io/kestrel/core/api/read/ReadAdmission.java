@@ -13,6 +13,7 @@ import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.runtime.Scheduler;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Charges each read to a quota on arrival, so that a refusal waits for nothing. */
@@ -23,9 +24,12 @@ public final class ReadAdmission {
   static final int MAX_READS_PER_SECOND = 8_000;
 
   private final StageQueries<ApiToExecution> execution;
+  private final BooleanSupplier isOverloaded;
   private final TokenBucket reads;
 
-  public ReadAdmission(StageQueries<ApiToExecution> execution, Scheduler scheduler) {
+  public ReadAdmission(
+      StageQueries<ApiToExecution> execution, BooleanSupplier isOverloaded, Scheduler scheduler) {
+    this.isOverloaded = isOverloaded;
     this.execution = execution;
     this.reads = new TokenBucket(scheduler, MAX_READS_PER_SECOND);
   }
@@ -60,14 +64,39 @@ public final class ReadAdmission {
   private void chargeRead(Call call, Permissions permissions, int bankId) {
     ReadQuota quota = selectQuota(call, permissions, bankId);
     quota.countRead();
-    if (permissions.operator() == null && !reads.tryAcquire() && !quota.tryCountGuaranteedRead()) {
+    int weight = isOverloaded.getAsBoolean() ? getOverloadWeight(call.getFrame()) : 1;
+    if (permissions.operator() == null
+        && !reads.tryAcquire(weight)
+        && !quota.tryCountGuaranteedReads(weight)) {
       throw new CallException(
           ErrorCode.OVERLOADED,
           "this replica serves its limit of "
-              + MAX_READS_PER_SECOND
+              + MAX_READS_PER_SECOND / weight
               + " reads per second; use another replica");
     }
     call.setQuota(quota);
+  }
+
+  /**
+   * Returns how many reads {@code frame} counts as while payments are throttled. A heavier read
+   * finds too few tokens first, and each principal's guarantee still admits one per second.
+   */
+  private static int getOverloadWeight(ClientFrame frame) {
+    return switch (frame.getCallCase()) {
+      // Receipts cannot be verified without these.
+      case GET_CONFIGURATION_PROOFS,
+          CONFIRM_CONFIGURATION,
+          GET_TOPOLOGY_PROOF,
+          GET_ADDITION_PROOFS,
+          GET_CHECKPOINT,
+          SUBSCRIBE ->
+          1;
+      // The outcomes of requests that were sent.
+      case FIND_TRANSFERS, FIND_SETTLEMENT -> 2;
+      // A feed's catch-up.
+      case SCAN_FEED -> 16;
+      default -> 4;
+    };
   }
 
   private static ReadQuota selectQuota(Call call, Permissions permissions, int bankId) {

@@ -222,10 +222,15 @@ final class SentRequest {
    * add to its load. A few show whether their voter is at fault; its penalty releases the rest.
    */
   private boolean isLeavingFailedVoter(SubmitAttempt lastAttempt) {
-    return !lastAttempt.isOpen()
-        || (session.getSelector().isSuspected(lastAttempt.getLink())
-            && attempts.stream().filter(Attempt::isOpen).count()
-                < session.getConfiguration().getWeakQuorumSize());
+    int weakQuorumSize = session.getConfiguration().getWeakQuorumSize();
+    if (!lastAttempt.isOpen()) {
+      // More than f voters that report an overload have not all failed.
+      return failureCount < weakQuorumSize
+          || lastFailure == null
+          || !Failures.isOverload(lastFailure);
+    }
+    return session.getSelector().isSuspected(lastAttempt.getLink())
+        && attempts.stream().filter(Attempt::isOpen).count() < weakQuorumSize;
   }
 
   private void chargeShare(ReplicaLink link) {

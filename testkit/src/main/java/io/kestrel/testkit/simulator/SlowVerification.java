@@ -10,11 +10,11 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Gives a replica one verification thread, on which each signature takes a fixed virtual time. */
-final class SlowVerification implements ServerHooks {
+public final class SlowVerification implements ServerHooks {
   private final long signatureNanos;
   private long idleNanos;
 
-  SlowVerification(Duration signatureTime) {
+  public SlowVerification(Duration signatureTime) {
     signatureNanos = signatureTime.toNanos();
   }
 
