@@ -52,3 +52,11 @@ test("needs the first void position to open a recovered network", () => {
   );
   assert.throws(() => new BankClient(options), /firstVoidPositions=undefined, expected 4,10/);
 });
+
+test("reads a genesis that names its acceptors, and refuses other ones", () => {
+  const path = new URL("../../test/states/acceptors-genesis.toml", import.meta.url);
+  const text = readFileSync(path, "utf8");
+
+  assert.deepEqual([...parseGenesis(text).regions.keys()], ["lagos", "sydney"]);
+  assert.throws(() => parseGenesis(text.replace('["sydney"]', '["lagos"]')), /network_id/);
+});

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kestrel.cli.CommandResult;
+import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.crypto.Ed25519;
 import io.kestrel.protocol.crypto.Hash;
@@ -76,6 +77,8 @@ class GenesisCommandTest {
           --operator=abc | expected the 64 hexadecimal digits
           --operator=0000000000000000000000000000000000000000000000000000000000000000 | not a valid Ed25519
           --preference=tokyo | expected one of: lagos, sydney
+          --acceptors=tokyo | expected one of: lagos, sydney
+          --acceptors=lagos,lagos | expected distinct names
           --engine=lagos=raft | --engine names "raft"
           --snapshot-ms=0 | durationMillis=0
           """)
@@ -84,6 +87,20 @@ class GenesisCommandTest {
     assertThat(result.exitCode()).isEqualTo(2);
     assertThat(result.errorOutput()).contains(expectedMessage);
     assertThat(getGenesisFile()).doesNotExist();
+  }
+
+  @Test
+  void listsTheAcceptorsOnlyIfSomeRegionIsNone() throws IOException {
+    runGenesis("--acceptors=sydney,lagos");
+    assertThat(GenesisFile.read(getGenesisFile()).getFormatVersion()).isEqualTo(2);
+    Files.delete(getGenesisFile());
+
+    assertThat(runGenesis("--acceptors=sydney").output()).containsPattern("lagos .* no");
+
+    Genesis genesis = GenesisFile.read(getGenesisFile());
+    assertThat(genesis.listAcceptorNames()).containsExactly("sydney");
+    assertThat(ByteReader.decode(genesis.toBytes(), Genesis::decode).getTopology())
+        .isEqualTo(genesis.getTopology());
   }
 
   @Test

@@ -52,6 +52,28 @@ class RegionCommandsTest extends OperatorTestBase {
   }
 
   @Test
+  void addsANonAcceptorAndPromotesItOnceTheBoundRenews() throws Exception {
+    addRegion("nairobi", 1, "--non-acceptor");
+    assertThat(runCommand(network.addProfile("region", "list")))
+        .containsPattern("lagos .* yes")
+        .containsPattern("nairobi .* no");
+    assertFailure(
+        1,
+        "no_acceptor_left",
+        network.addProfile("region", "retire", "lagos", "--successor=nairobi"));
+
+    assertThat(network.runApprovedCommand("region", "set-acceptors", "nairobi"))
+        .contains("has renewed. The acceptors are nairobi.");
+    assertThat(runCommand(network.addProfile("status", "--wait=2m")))
+        .contains("the loss of 0 of them, and of all other regions");
+
+    assertThat(
+            network.runApprovedCommand(
+                "region", "retire", "nairobi", "--successor=lagos", "--acceptors=lagos"))
+        .contains("has renewed. The acceptors are lagos.");
+  }
+
+  @Test
   void successorDoesNotAnswerForARetiredRegion() throws Exception {
     replaceLagosWithNairobi();
 
@@ -550,7 +572,7 @@ class RegionCommandsTest extends OperatorTestBase {
     addRegion("nairobi", 1);
   }
 
-  private void addRegion(String region, int clusterId) throws IOException {
+  private void addRegion(String region, int clusterId, String... options) throws IOException {
     List<Object> arguments = new ArrayList<>(List.of("region", "add", region));
     for (int number = 1; number <= 4; number++) {
       String name = region + "-" + number;
@@ -558,6 +580,7 @@ class RegionCommandsTest extends OperatorTestBase {
           network.createReplica(region, name, "--first-voter", "--cluster-id", clusterId));
       network.startReplica(name);
     }
+    arguments.addAll(List.of(options));
     arguments.addAll(List.of("--operator", network.createKey(region), "--threshold=1"));
     assertThat(network.runApprovedCommand(arguments.toArray())).contains(region + " is active");
     runCommand(network.addProfile("status", "--wait=2m"));

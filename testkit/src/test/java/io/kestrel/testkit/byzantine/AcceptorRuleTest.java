@@ -2,6 +2,7 @@ package io.kestrel.testkit.byzantine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.batch.ChainHeights;
 import io.kestrel.protocol.batch.CutId;
 import io.kestrel.protocol.batch.MergeFields;
@@ -48,8 +49,14 @@ class AcceptorRuleTest {
           editor.timestampMillis++;
           switch (edit) {
             case NONE -> {}
-            case IMPORTS ->
-                editor.imports = ChainHeights.create(new TreeMap<>(Map.of(0, 0L, 1, 0L, 3, 0L)));
+            case IMPORTS -> {
+              editor.imports = ChainHeights.create(new TreeMap<>(Map.of(0, 0L)));
+              editor.importHashes.add(
+                  BatchHeader.createOrigin(
+                          simulation.getGenesis().getNetworkId(),
+                          simulation.getGenesis().getConfigurations().getFirst())
+                      .computeHash());
+            }
             case TERM -> editor.merge = new MergeFields(0, 1, 1, CutId.GENESIS, CutId.GENESIS);
             case ACCEPTED_CUT ->
                 editor.merge = new MergeFields(0, 0, 0, new CutId(0, 0, 0, 1), CutId.GENESIS);

@@ -110,6 +110,22 @@ class CampaignTest {
   }
 
   @Test
+  void acceptorsChangeAndOutliveEveryToleratedLoss() {
+    Campaign.Result result = Campaign.runSeeds(ScenarioKind.ACCEPTORS, 1, 12, _ -> {});
+
+    assertThat(result.failureBySeed())
+        .as("replay with: kestrel simulate --scenario acceptors --seeds 1 --first-seed SEED")
+        .isEmpty();
+    assertThat(result.seedCountByEvent())
+        .containsKeys(
+            "acceptor_destroyed",
+            "non_acceptor_destroyed",
+            "loss_bound_renewed",
+            "region_retired",
+            "snapshot_installed");
+  }
+
+  @Test
   void regionsThatReturnBySnapshotsRecordEachKeyOnce() {
     Campaign.Result result = Campaign.runSeeds(ScenarioKind.COMBINED, 1, 8, _ -> {});
 

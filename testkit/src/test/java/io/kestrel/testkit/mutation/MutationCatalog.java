@@ -30,6 +30,7 @@ final class MutationCatalog {
             MembershipMutations.listMutations(),
             RotationMutations.listMutations(),
             HandoverMutations.listMutations(),
+            AcceptorMutations.listMutations(),
             TimeoutMutations.listMutations(),
             AdmissionMutations.listMutations(),
             RoleMutations.listMutations(),

@@ -63,6 +63,7 @@ class AcceptorTest extends ReviewScenario {
     saveTransfer(FRANKFURT);
     assertThat(getLeader(FRANKFURT).getReplica().getStatus().coordinatorClusterId())
         .isEqualTo(SINGAPORE);
+    assertThat(getEventCount("term_changed")).as("changes of coordinator").isZero();
 
     destroyRegion(SINGAPORE);
 

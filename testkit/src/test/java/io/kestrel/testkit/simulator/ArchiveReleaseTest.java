@@ -251,6 +251,28 @@ class ArchiveReleaseTest extends ArchiveScenarioSteps {
     runUntil("the release", () -> readRemoval(leaving) == ChangeProgress.State.COMPLETED);
   }
 
+  @Test
+  void copyOfANonAcceptorReplacesNoReadBack() {
+    genesisAcceptorIds = List.of(FRANKFURT);
+    startWithDroppedPrefix(4, 4);
+    simulation.getBanks().stopTraffic();
+    simulation.runFor(TIME_TO_VOTE);
+    SimulatedReplica leaving = listFollowers(FRANKFURT).getFirst();
+    store.setDown(true);
+    leaving.kill();
+
+    waitUntilVoting(replaceMember(leaving));
+    for (int second = 0; second < LONG_OUTAGE.toSeconds(); second++) {
+      simulation.runFor(Duration.ofSeconds(1));
+      assertThat(readRemoval(leaving))
+          .as("released by a non-acceptor")
+          .isEqualTo(ChangeProgress.State.WAITING);
+    }
+
+    store.setDown(false);
+    runUntil("the release", () -> readRemoval(leaving) == ChangeProgress.State.COMPLETED);
+  }
+
   private void startWithDroppedPrefix(int... voterCounts) {
     oldReceipt = startSmallNetwork(voterCounts);
     store = setNewArchive(FRANKFURT);

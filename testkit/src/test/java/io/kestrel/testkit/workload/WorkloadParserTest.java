@@ -30,6 +30,15 @@ class WorkloadParserTest {
   }
 
   @Test
+  void takesAcceptorsAmongTheRegions() {
+    assertThat(WorkloadParser.parseText("").topology().acceptors()).hasSize(5);
+    assertThat(WorkloadParser.parseText("topology.acceptors = ['lagos']").topology().acceptors())
+        .containsExactly("lagos");
+    assertThatThrownBy(() -> WorkloadParser.parseText("topology.acceptors = ['tokyo']"))
+        .hasMessageContaining("topology.acceptors");
+  }
+
+  @Test
   void appliesDefaultsToAnEmptyFile() {
     Workload workload = WorkloadParser.parseText("");
 
