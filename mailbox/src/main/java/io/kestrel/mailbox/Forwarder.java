@@ -96,6 +96,15 @@ final class Forwarder implements AutoCloseable {
     }
     bankIdsByDestination.forEach(
         (destination, bankIds) -> {
+          if (connectedMailboxes.add(destination)) {
+            // The first message then waits for no handshake.
+            var _ =
+                connections
+                    .getConnection(destination)
+                    .storeMessages(List.of())
+                    .handle(
+                        (_, failure) -> failure != null && connectedMailboxes.remove(destination));
+          }
           if (scannedClusterIds.add(destination.clusterId())) {
             executor.execute(() -> scanRows(destination, bankIds));
           }
@@ -104,11 +113,6 @@ final class Forwarder implements AutoCloseable {
 
   private void scanRows(MailboxEntry destination, List<Integer> bankIds) {
     try {
-      if (!connectedMailboxes.contains(destination)) {
-        // The first message then waits for no handshake.
-        connections.getConnection(destination).storeMessages(List.of()).join();
-        connectedMailboxes.add(destination);
-      }
       // A fixed end lets the next scan see a bank's move.
       long endMillis = System.currentTimeMillis() - RETRY_AGE_MILLIS;
       List<MessageStore.Row> rows;
