@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Context;
 import io.kestrel.cli.BankNetwork;
 import io.kestrel.cli.CommandResult;
 import io.kestrel.client.BankClient;
@@ -478,6 +479,11 @@ class InboxTest {
                   signer.getSigning(),
                   mailboxes.getFirst(),
                   key -> MailboxLogin.create(signer, key))) {
+        // A mailbox forwards from within a call, whose context ends before the forward does.
+        try (Context.CancellableContext context = Context.current().withCancellation()) {
+          context.cancel(null);
+          context.run(() -> assertThat(mailbox.storeMessage(message).join()).isNull());
+        }
         assertThatThrownBy(() -> replayed.listNotices(0).join())
             .hasMessageContaining("UNAUTHENTICATED");
         assertThatThrownBy(

@@ -38,6 +38,7 @@ final class Forwarder implements AutoCloseable {
   private final MailboxMetrics metrics;
   private final Executor executor;
   private final WriteBatcher<MessageStore.Row> deletions;
+  private final Map<Long, CompletableFuture<Void>> openForwardsByRowId = new ConcurrentHashMap<>();
   private final Set<Integer> scannedClusterIds = ConcurrentHashMap.newKeySet();
   private final Set<MailboxEntry> connectedMailboxes = ConcurrentHashMap.newKeySet();
 
@@ -72,7 +73,21 @@ final class Forwarder implements AutoCloseable {
         .filter(mailbox -> !mailbox.identityKey().equals(identityKey));
   }
 
+  /** A scan joins a forward that is still open, so a slow destination gets no copies. */
+  @SuppressWarnings("FutureReturnValueIgnored")
   private CompletableFuture<Void> forwardRow(MailboxEntry destination, MessageStore.Row row) {
+    CompletableFuture<Void> open = openForwardsByRowId.get(row.rowId());
+    if (open != null) {
+      return open;
+    }
+    CompletableFuture<Void> forward = storeAndDeleteRow(destination, row);
+    openForwardsByRowId.put(row.rowId(), forward);
+    forward.whenComplete((_, _) -> openForwardsByRowId.remove(row.rowId(), forward));
+    return forward;
+  }
+
+  private CompletableFuture<Void> storeAndDeleteRow(
+      MailboxEntry destination, MessageStore.Row row) {
     return connections
         .getConnection(destination)
         .storeMessage(row.message())

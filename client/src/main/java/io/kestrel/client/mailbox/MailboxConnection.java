@@ -1,7 +1,9 @@
 package io.kestrel.client.mailbox;
 
 import io.grpc.CallOptions;
+import io.grpc.ClientCall;
 import io.grpc.ClientInterceptors;
+import io.grpc.Context;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
@@ -123,11 +125,7 @@ public final class MailboxConnection implements AutoCloseable {
       return;
     }
     ClientCalls.asyncUnaryCall(
-        ClientInterceptors.intercept(target, MetadataUtils.newAttachHeadersInterceptor(headers))
-            .newCall(
-                method,
-                CallOptions.DEFAULT.withDeadlineAfter(
-                    ATTEMPT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)),
+        createCall(target, headers, method),
         request,
         new StreamObserver<>() {
           @Override
@@ -157,6 +155,23 @@ public final class MailboxConnection implements AutoCloseable {
             }
           }
         });
+  }
+
+  /**
+   * A batch outlives the gRPC call of the server that may have started it, so it has no context.
+   */
+  private static <Q, R> ClientCall<Q, R> createCall(
+      ManagedChannel target, Metadata headers, MethodDescriptor<Q, R> method) {
+    Context previous = Context.ROOT.attach();
+    try {
+      return ClientInterceptors.intercept(
+              target, MetadataUtils.newAttachHeadersInterceptor(headers))
+          .newCall(
+              method,
+              CallOptions.DEFAULT.withDeadlineAfter(ATTEMPT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS));
+    } finally {
+      Context.ROOT.detach(previous);
+    }
   }
 
   private KestrelException createFailure(ErrorCode code, Status status) {
