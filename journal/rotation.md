@@ -27,7 +27,9 @@ A first version counted snapshot downloads in the status that execution sends to
 ## Spares
 
 - **A replacement begins only once its spare can vote.** Binding them at the request would leave a dead voter behind a retirement with an hour's backfill.
-- **Dropping every stalled spare burns the pool.** An operator who approves 100 spares and starts them later would lose one per timeout. A spare is dropped only if a replacement waits for it, or a later one is warm.
+- **Dropping every stalled spare burns the pool.** An operator who approves 100 spares and starts them later would lose one per timeout. The first rule dropped a spare only if a replacement waited for it, or a later one was warm.
+  The first run of `workloads/rotation.toml`, with 18 processes on 2 cores, showed that this was not enough. The spares' JVMs took 35 s to start, a retirement was waiting, and three of four spares were dropped within 24 s.
+  Now a stalled spare only causes the admission of the next, and is dropped once a later one is ready. Moving it to the end of the queue instead would admit dead spares, each with a snapshot, for ever.
 - **Dropping whoever is overtaken** needs no progress reports, but a lying spare claims to be warm at once, and so removes a correct, slow one. So a spare reports its own progress, under a cap: ten timeouts, and 1 ms per entry once it is ready.
   With 200 million entries, a lying spare can thus hold up a change for 55 hours, but only one that needs a complete spare: for age, or at f incomplete voters. The alert for a stuck change fires long before, and one operator can revoke it.
 - Progress is a whole response of up to 1 MiB. A first test capped the link at 3 kB/s, and the spare was dropped, since no response arrived within 20 s. Below about 50 kB/s, a spare needs a longer timeout.

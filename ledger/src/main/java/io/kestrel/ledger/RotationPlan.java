@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,12 +110,10 @@ public final class RotationPlan {
     if (state.policy == null || state.isPaused) {
       return List.of();
     }
-    long memberCount =
-        cluster.members.stream().filter(member -> member.role != MemberRole.RETIRING).count();
     return listQueuedSpares().stream()
         .limit(state.policy.warmSpareCount())
         .filter(spare -> cluster.findMember(spare.getIdentityKey()) == null)
-        .limit(Configuration.MAX_VOTER_COUNT - memberCount)
+        .limit(countFreeSlots())
         .toList();
   }
 
@@ -207,27 +206,68 @@ public final class RotationPlan {
               && !state.isUnreachable(subject)
               && cluster.findPendingChange(member.getName()) == null;
       case SPARE_STALLED -> wouldDropHelp(subject);
+      case FURTHER_SPARE_NEEDED -> needsFurtherSpare(subject) && hasRoomForSpare();
       case DISK_RELEASED -> member.role == MemberRole.RETIRING;
     };
   }
 
   /**
-   * A stalled spare is dropped only for a later one: one that is warm, or any while a replacement
-   * waits for it. Otherwise a pool whose machines have yet to start would be used up.
+   * A stalled spare is dropped only for a later one that has shown that it works, or to make room
+   * for one. So a pool whose machines start late is not used up.
    */
   private boolean wouldDropHelp(PublicKey subject) {
-    List<PublicKey> keys = listQueuedSpares().stream().map(Spare::getIdentityKey).toList();
-    int index = keys.indexOf(subject);
-    if (index < 0 || keys.size() == 1) {
+    List<MemberState> learners = listAdmittedSpares();
+    int index = learners.stream().map(MemberState::getIdentityKey).toList().indexOf(subject);
+    if (index < 0) {
       return false;
     }
-    List<Replacement> replacements = listReplacements();
     boolean isAwaited =
-        cluster.findPendingChange(requireNonNull(state.findSpare(subject)).getName()) != null
-            || (index == 0
-                && !replacements.isEmpty()
-                && timeMillis >= computeAllowedMillis(replacements.getFirst().reason()));
-    return isAwaited || keys.stream().skip(index + 1L).anyMatch(this::isWarm);
+        cluster.findPendingChange(learners.get(index).getName()) != null
+            || (index == 0 && isSpareAwaited());
+    return learners.stream()
+            .skip(index + 1L)
+            .anyMatch(later -> later.ready && (later.complete || isAwaited))
+        || (needsFurtherSpare(subject) && !hasRoomForSpare());
+  }
+
+  /**
+   * Returns whether a replacement waits, and no spare after the stalled {@code subject} is tried.
+   */
+  private boolean needsFurtherSpare(PublicKey subject) {
+    List<MemberState> learners = listAdmittedSpares();
+    return isSpareAwaited()
+        && findUnadmittedSpare() != null
+        && !learners.isEmpty()
+        && learners.getLast().getIdentityKey().equals(subject);
+  }
+
+  private boolean hasRoomForSpare() {
+    return listAdmittedSpares().size() < RotationPolicy.MAX_WARM_SPARE_COUNT
+        && countFreeSlots() > 0;
+  }
+
+  private long countFreeSlots() {
+    return Configuration.MAX_VOTER_COUNT
+        - cluster.members.stream().filter(member -> member.role != MemberRole.RETIRING).count();
+  }
+
+  private boolean isSpareAwaited() {
+    List<Replacement> replacements = listReplacements();
+    return !replacements.isEmpty()
+        && timeMillis >= computeAllowedMillis(replacements.getFirst().reason());
+  }
+
+  private List<MemberState> listAdmittedSpares() {
+    return listQueuedSpares().stream()
+        .flatMap(spare -> Stream.ofNullable(cluster.findMember(spare.getIdentityKey())))
+        .toList();
+  }
+
+  @Nullable Spare findUnadmittedSpare() {
+    return listQueuedSpares().stream()
+        .filter(spare -> cluster.findMember(spare.getIdentityKey()) == null)
+        .findFirst()
+        .orElse(null);
   }
 
   /**

@@ -91,14 +91,16 @@ final class RotationRules {
     recordVoterStarts(cluster, cluster.getConfiguration(), timeMillis);
     // Replicas take a joiner's snapshot when the count of members rises, so a removal comes alone.
     if (cluster.members.size() == previousMemberCount) {
-      plan.listAdmissions()
-          .forEach(
-              spare -> cluster.members.add(MemberState.createLearner(spare.member(), position)));
+      plan.listAdmissions().forEach(this::admitSpare);
     }
     PendingChange change = plan.findNextChange(position);
     if (change != null) {
       cluster.pendingChanges.add(change);
     }
+  }
+
+  private void admitSpare(Spare spare) {
+    cluster.members.add(MemberState.createLearner(spare.member(), position));
   }
 
   private void setPolicy(RotationPolicy policy) {
@@ -192,6 +194,7 @@ final class RotationRules {
       case SPARE_STALLED ->
           SpareRules.removeSpare(
               cluster, requireNonNull(state.findSpare(subject)), DepartureReason.STALLED, position);
+      case FURTHER_SPARE_NEEDED -> admitSpare(requireNonNull(plan.findUnadmittedSpare()));
       case DISK_RELEASED -> releaseMember(cluster, requireNonNull(cluster.findMember(subject)));
     }
   }

@@ -173,6 +173,25 @@ class RotationTest {
   }
 
   @Test
+  void triesAtMostEightStalledSparesAtOnce() {
+    startRotation(
+        20, IntStream.range(0, 9).mapToObj(index -> "spare-" + index).toArray(String[]::new));
+    driver.runReport("f0", new RequestRetirement());
+    for (int index = 1; index <= 7; index++) {
+      boolean isFull = index == 7;
+      Operation drop = certifyObservation(Observation.Kind.SPARE_STALLED, "spare-" + index, 3);
+      Operation admission =
+          certifyObservation(Observation.Kind.FURTHER_SPARE_NEEDED, "spare-" + index, 3);
+      assertThat(driver.runReport("f3", isFull ? admission : drop))
+          .isEqualTo(ResultCode.WRONG_ROTATION_STATE);
+      assertThat(driver.runReport("f3", isFull ? drop : admission)).isEqualTo(ResultCode.OK);
+    }
+    assertThat(getCluster().getRotation().getFormerSpares())
+        .map(FormerMember::name)
+        .containsExactly("spare-7");
+  }
+
+  @Test
   void withdrawsADecisionOnlyByACommandInTheOwnChain() {
     startDecidedRetirement();
     driver.timestampMillis += 1000 * HOUR_MILLIS;

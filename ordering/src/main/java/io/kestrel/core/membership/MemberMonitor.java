@@ -109,6 +109,7 @@ final class MemberMonitor {
         }
         if (isStalled(timers, policy, member.isReady() ? ledgerSize : 0)) {
           findings.add(new Finding(Observation.Kind.SPARE_STALLED, key));
+          findings.add(new Finding(Observation.Kind.FURTHER_SPARE_NEEDED, key));
         }
       }
     }

@@ -20,10 +20,12 @@ public record Observation(
   public enum Kind {
     /** The voter has been silent for the policy's time. */
     VOTER_UNREACHABLE,
-    /** The spare has made no progress for the policy's time. */
+    /** The spare has made no progress for the policy's time, and is to be dropped. */
     SPARE_STALLED,
     /** The former voter is silent, and f + 1 current voters store its history. */
-    DISK_RELEASED
+    DISK_RELEASED,
+    /** The same as {@link #SPARE_STALLED}, while no later spare can take over yet. */
+    FURTHER_SPARE_NEEDED
   }
 
   public static Observation decode(ByteReader reader) {

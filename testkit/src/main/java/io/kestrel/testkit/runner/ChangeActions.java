@@ -56,11 +56,11 @@ final class ChangeActions {
     execution.markCompleted(clock.getSeconds());
   }
 
-  /** Starts the spares that will be warm. Each replacement starts one more. */
+  /** Starts the spares that will be warm, and the next. Each replacement starts one more. */
   void approveSpares(EventExecution execution, Action.ApproveSpares approval)
       throws IOException, InterruptedException {
     getUnstartedSpares(approval.region()).addAll(execution.getNewReplicas());
-    for (int count = 0; count < approval.policy().warmSpareCount(); count++) {
+    for (int count = 0; count <= approval.policy().warmSpareCount(); count++) {
       startNextSpare(approval.region());
     }
     operators.approveSpares(execution.getNewReplicas(), approval.policy());

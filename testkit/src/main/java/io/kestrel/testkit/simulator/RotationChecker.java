@@ -122,7 +122,7 @@ final class RotationChecker {
     switch (observation.kind()) {
       case VOTER_UNREACHABLE -> unreachableKeys.add(subject);
       case SPARE_STALLED -> expiryMillisBySpare.remove(subject);
-      case DISK_RELEASED -> {}
+      case DISK_RELEASED, FURTHER_SPARE_NEEDED -> {}
     }
   }
 

@@ -208,10 +208,16 @@ class SpareRotationTest {
   @Test
   void usesUpNoPoolWhoseMachinesHaveNotStarted() {
     startNetwork(4);
-    List<SimulatedReplica> spares = Stream.generate(rotation::createSpare).limit(3).toList();
+    List<SimulatedReplica> spares = Stream.generate(rotation::createSpare).limit(4).toList();
+    spares.forEach(rotation::recordFault);
     rotation.approveSpares(spares);
-    rotation.runFor(SPARE_TIMEOUT.multipliedBy(2));
+    rotation.startRetirement(voters.getFirst());
+    rotation.runFor(SPARE_TIMEOUT.multipliedBy(3));
     assertThat(rotation.listSpares()).isEqualTo(spares);
+
+    spares.getLast().start();
+    rotation.waitUntilRetired();
+    assertThat(rotation.isVoter(spares.getLast())).isTrue();
   }
 
   @Test
