@@ -32,6 +32,7 @@ A first version counted snapshot downloads in the status that execution sends to
   Now a stalled spare only causes the admission of the next, and is dropped once a later one is ready. Moving it to the end of the queue instead would admit dead spares, each with a snapshot, for ever.
 - **Dropping whoever is overtaken** needs no progress reports, but a lying spare claims to be warm at once, and so removes a correct, slow one. So a spare reports its own progress, under a cap: ten timeouts, and 1 ms per entry once it is ready.
   With 200 million entries, a lying spare can thus hold up a change for 55 hours, but only one that needs a complete spare: for age, or at f incomplete voters. The alert for a stuck change fires long before, and one operator can revoke it.
+- The cap counts no time in which the spare has stalled already. Otherwise a machine that starts a day after its admission is dropped as soon as a later one is warm.
 - Progress is a whole response of up to 1 MiB. A first test capped the link at 3 kB/s, and the spare was dropped, since no response arrived within 20 s. Below about 50 kB/s, a spare needs a longer timeout.
 - A command that removes a member admits none. Replicas take a joiner's snapshot when the count of members rises, and the two would cancel out.
 - `set_operators` can be ordered by any region, which is how a region with lost keys is recovered. So it only marks the spare of a decided change, and the own chain withdraws that decision a moment later.

@@ -103,7 +103,7 @@ final class MemberMonitor {
       } else if (isSilent && handedOverKeys.contains(key)) {
         findings.add(new Finding(Observation.Kind.DISK_RELEASED, key));
       } else if (cluster.getRotation().findSpare(key) != null) {
-        updateStall(cluster, plan, member, timers, hasQuorum ? stepMillis : 0);
+        updateStall(cluster, policy, plan, member, timers, hasQuorum ? stepMillis : 0);
         if (isQueryDue && !plan.isWarm(key)) {
           network.send(key, Topic.ROTATION, new RotationMessage.ProgressQuery().toBytes());
         }
@@ -124,21 +124,30 @@ final class MemberMonitor {
     boolean hasReturned =
         timers.wasUnreachable && !isUnreachable && member.getRole() == MemberRole.VOTER;
     timers.wasUnreachable = isUnreachable;
-    timers.silentMillis =
-        hasReturned || directory.isResponsive(member.getIdentityKey())
-            ? 0
-            : timers.silentMillis + stepMillis;
+    boolean isResponsive = directory.isResponsive(member.getIdentityKey());
+    if (isResponsive && timers.silentMillis > 0) {
+      // The start of a spare's process is its first progress.
+      timers.stalledMillis = 0;
+    }
+    timers.silentMillis = hasReturned || isResponsive ? 0 : timers.silentMillis + stepMillis;
   }
 
   /** A warm spare whose replacement stays pending withholds its proof, or has a blocked address. */
   private static void updateStall(
-      ClusterState cluster, RotationPlan plan, MemberState spare, Timers timers, long stepMillis) {
+      ClusterState cluster,
+      RotationPolicy policy,
+      RotationPlan plan,
+      MemberState spare,
+      Timers timers,
+      long stepMillis) {
     PendingChange change = RotationPlan.findPendingChange(cluster);
     if (timers.silentMillis > 0
         || !plan.isWarm(spare.getIdentityKey())
         || (change != null && change.involvesMember(spare.getName()))) {
+      // A machine that starts long after its admission must not have used up its allowance.
+      timers.unusableMillis +=
+          timers.stalledMillis < policy.computeSpareTimeoutMillis() ? stepMillis : 0;
       timers.stalledMillis += stepMillis;
-      timers.unusableMillis += stepMillis;
     } else {
       timers.stalledMillis = 0;
       if (plan.listReplacements().isEmpty()) {

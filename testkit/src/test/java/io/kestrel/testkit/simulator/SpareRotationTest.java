@@ -221,6 +221,25 @@ class SpareRotationTest {
   }
 
   @Test
+  void keepsASpareThatStartsLongAfterItsAdmission() {
+    startNetwork(4);
+    simulation.getBanks().stopTraffic();
+    List<SimulatedReplica> spares = Stream.generate(rotation::createSpare).limit(2).toList();
+    rotation.approveSpares(spares);
+    rotation.runFor(SPARE_TIMEOUT.multipliedBy(11));
+    Cancellable delay = simulation.getBackfillFaults().dropResponses(_ -> true);
+    spares.getFirst().start();
+    rotation.runFor(Duration.ofSeconds(3));
+    spares.getFirst().setPaused(true);
+    delay.cancel();
+    spares.getLast().start();
+    rotation.waitUntilWarm(spares.getLast());
+    rotation.runFor(Duration.ofSeconds(3));
+    spares.getFirst().setPaused(false);
+    rotation.waitUntilWarm(spares.getFirst());
+  }
+
+  @Test
   void retiresAVoterThatRestartsDuringItsRetirement() {
     startNetwork(4);
     SimulatedReplica spare = rotation.createSpare();
