@@ -190,19 +190,23 @@ final class BundleStore {
   }
 
   /**
-   * Adds the attestations of a proof to {@code bundles}, and returns how many it had to verify.
+   * Adds the attestations of a proof to {@code bundles}.
    *
    * @param countsDirect whether to skip an attestation if its verifier has sent an equivalent one
+   * @param onVerification runs before each signature is verified
    * @throws VerificationException if an attestation of the current epoch has an invalid signature
    */
-  int addRelayedAttestations(
-      List<BundleAttestation> attestations, List<Bundle> bundles, boolean countsDirect) {
+  void addRelayedAttestations(
+      List<BundleAttestation> attestations,
+      List<Bundle> bundles,
+      boolean countsDirect,
+      Runnable onVerification) {
     Configuration configuration = findConfiguration();
     if (configuration == null || bundles.isEmpty()) {
-      return 0;
+      return;
     }
     Set<Bundle> targets = new HashSet<>(bundles);
-    int verifiedCount = 0;
+
     for (BundleAttestation attestation : attestations) {
       if (attestation.epoch() != configuration.epoch()) {
         continue;
@@ -214,6 +218,9 @@ final class BundleStore {
         if (bundle != null
             && targets.contains(bundle)
             && bundle.isExtendedBy(coverage, countsDirect)) {
+          if (!signed.isVerified) {
+            onVerification.run();
+          }
           if (!verifySignature(signed, configuration)) {
             throw new VerificationException(
                 "the attestation of voterIndex=%d has an invalid signature"
@@ -222,10 +229,8 @@ final class BundleStore {
           bundle.addRelayed(coverage);
         }
       }
-      verifiedCount += signed.isVerified ? 1 : 0;
     }
     bundles.forEach(bundle -> recountAttestations(bundle, /* hasNewEntries= */ false));
-    return verifiedCount;
   }
 
   /** Verifies what proofs of all bundles would hold, and unmarks what a liar has attested. */

@@ -2,6 +2,7 @@ package io.kestrel.core.pool;
 
 import io.kestrel.core.runtime.TokenBucket;
 import io.kestrel.core.runtime.Topic;
+import io.kestrel.core.verification.BundleAttestation;
 import io.kestrel.core.verification.BundleProof;
 import io.kestrel.core.verification.BundleProof.Purpose;
 import io.kestrel.protocol.VerificationException;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /**
  * Sends and receives {@link BundleProof}s, and fetches the bundles that one names and this replica
@@ -36,6 +38,10 @@ final class ProofExchange {
 
   private static final long FORWARDING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int MAX_SERVED_BYTES_PER_SECOND = 16 << 20;
+
+  // Decoding this many bytes, or matching this many verdicts, counts as one signature.
+  private static final int BYTES_PER_SIGNATURE = 256 << 10;
+  private static final int VERDICTS_PER_SIGNATURE = 256;
 
   /** The most bundles in a proof other than a proposal's. */
   static final int MAX_BUNDLE_COUNT = 32;
@@ -79,7 +85,7 @@ final class ProofExchange {
     BundleProof proof = ByteReader.decode(message, BundleProof::decode);
     context
         .budgets()
-        .chargeSignatures(sender, Topic.BUNDLE_PROOFS, 1 + message.length / (256 << 10));
+        .chargeSignatures(sender, Topic.BUNDLE_PROOFS, 1 + message.length / BYTES_PER_SIGNATURE);
     if (proof.purpose() == Purpose.FETCH) {
       serveBundles(sender, proof.digests());
       return;
@@ -152,7 +158,7 @@ final class ProofExchange {
       List<Bundle> bundles = takeHeldBundles(received);
       bundles.removeIf(bundle -> !bundle.hasEntry(entry -> !entry.isSigned()));
       store.addRelayedAttestations(
-          received.proof.attestations(), bundles, /* countsDirect= */ true);
+          received.proof.attestations(), bundles, /* countsDirect= */ true, () -> {});
       fetchMissingBundles(leader, received);
       return received.openDigests.isEmpty() || context.getNowNanos() >= deadlineNanos;
     };
@@ -210,9 +216,15 @@ final class ProofExchange {
     boolean isOverdue = source.purpose() == Purpose.OVERDUE;
     List<Bundle> bundles = takeHeldBundles(received);
     bundles.removeIf(bundle -> !isOverdue && bundle.isAttested());
-    int verifiedCount =
-        store.addRelayedAttestations(received.proof.attestations(), bundles, !isOverdue);
-    context.budgets().chargeSignatures(source.peer(), Topic.BUNDLE_PROOFS, verifiedCount);
+    if (!bundles.isEmpty()) {
+      List<BundleAttestation> attestations = received.proof.attestations();
+      int verdictCount =
+          attestations.stream().mapToInt(attestation -> attestation.bundles().size()).sum();
+      IntConsumer charge =
+          count -> context.budgets().chargeSignatures(source.peer(), Topic.BUNDLE_PROOFS, count);
+      charge.accept(verdictCount / VERDICTS_PER_SIGNATURE);
+      store.addRelayedAttestations(attestations, bundles, !isOverdue, () -> charge.accept(1));
+    }
     if (isOverdue) {
       bundles.removeIf(this::isDue);
       forwardOverdue(bundles);

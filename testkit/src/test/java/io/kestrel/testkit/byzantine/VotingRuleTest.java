@@ -2,23 +2,36 @@ package io.kestrel.testkit.byzantine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kestrel.client.BankClient;
+import io.kestrel.client.ClientSettings;
+import io.kestrel.client.Signer;
+import io.kestrel.consensus.message.AgreementMessage;
 import io.kestrel.consensus.message.CertificateMessage;
+import io.kestrel.consensus.message.Proposal;
 import io.kestrel.consensus.message.VoteMessage;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.core.store.WriteAheadLog;
 import io.kestrel.protocol.batch.RestartNonce;
 import io.kestrel.protocol.codec.Encodable;
+import io.kestrel.protocol.command.RegistryOperation;
+import io.kestrel.protocol.command.Scope;
+import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.evidence.Phase;
 import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.server.ServerHooks;
 import io.kestrel.testkit.disk.SimulatedDisk;
+import io.kestrel.testkit.simulator.FastSignatureScheme;
 import io.kestrel.testkit.simulator.Host;
+import io.kestrel.testkit.simulator.SimulatedBanks;
 import io.kestrel.testkit.simulator.SimulatedReplica;
 import io.kestrel.testkit.simulator.Simulation;
 import io.kestrel.testkit.simulator.SimulationSettings;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +118,67 @@ class VotingRuleTest {
     assertThat(simulation.getLog().formatRecentLines()).contains("conflicts with lockView=");
     isolation.cancel();
     finishScenario();
+  }
+
+  @Test
+  void lockOutlivesARestartAndTheRevocationOfItsBanksKey() {
+    simulation = new Simulation(SimulationSettings.create(1, 4, 4, 4)).setCheckCostFactor(2_000);
+    voters = simulation.getReplicas(1);
+    int bankId = SimulatedBanks.getFirstBankId(1);
+    Set<Hash> blockedHashes = new HashSet<>();
+    AtomicBoolean blocksCommits = new AtomicBoolean();
+    for (SimulatedReplica voter : voters) {
+      new ScriptedLiar(simulation, voter)
+          .setMessageRule(
+              (_, topic, message) -> {
+                AgreementMessage decoded = LyingNetwork.decodeAgreement(topic, message);
+                if (blocksCommits.get()
+                    && decoded instanceof Proposal proposal
+                    && !proposal.batch().decodePayload().requests().isEmpty()) {
+                  blockedHashes.add(proposal.batch().getHeaderHash());
+                }
+                boolean isBlocked =
+                    blocksCommits.get()
+                        && decoded instanceof VoteMessage vote
+                        && vote.phase() == Phase.COMMIT
+                        && blockedHashes.contains(vote.headerHash());
+                return isBlocked ? List.of() : List.of(message);
+              });
+    }
+    simulation.start().getBanks().awaitReceipts(List.of(1), TIMEOUT);
+    BankClient bank =
+        simulation
+            .openConnection("bank", 1, ClientSettings.DEFAULT)
+            .openBank(
+                bankId,
+                0,
+                Signer.create(
+                    FastSignatureScheme.INSTANCE, simulation.getKeys().getBankKey(bankId)));
+    simulation.runFor(Duration.ofSeconds(1));
+    blocksCommits.set(true);
+    Transfer transfer = simulation.getBanks().createTransfer(bankId);
+    simulation.getBanks().recordSigned(transfer);
+    var _ = bank.submit(transfer);
+    simulation.runFor(Duration.ofMillis(300));
+    assertThat(blockedHashes).hasSize(1);
+    long lockedHeight = getOwnHeight() + 1;
+    var revocation = List.of(new RegistryOperation.RevokeBankKey(bankId, 0));
+    simulation.await(
+        "a revocation", simulation.getOperator().submit(Scope.NETWORK, revocation), TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    voters.forEach(SimulatedReplica::kill);
+    voters.forEach(SimulatedReplica::start);
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(getOwnHeight()).isLessThan(lockedHeight);
+    blocksCommits.set(false);
+
+    simulation.runUntil(
+        "the locked batch is certified", () -> getOwnHeight() >= lockedHeight, TIMEOUT);
+  }
+
+  private long getOwnHeight() {
+    return voters.getFirst().getReplica().getStatus().ordering().height();
   }
 
   @Test

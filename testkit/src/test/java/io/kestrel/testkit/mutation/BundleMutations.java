@@ -75,7 +75,15 @@ final class BundleMutations {
         createMutation(
             "a bank's forgeries are free", "RequestPool",
             "wastedChecks.isExhausted(FairQuota.BankOwner.create(request))", "false",
-            "receiverChargesAForgeryToItsBankAndSendsItToNobody", "the forger's refusal"));
+            "receiverChargesAForgeryToItsBankAndSendsItToNobody", "the forger's refusal"),
+        new Mutation(
+            "bundles: a locked batch is checked again",
+            "consensus.VotingRound",
+            "received.justification() != null || isLockedOn(batch)",
+            "false",
+            Detector.create(
+                "byzantine.VotingRuleTest", "lockOutlivesARestartAndTheRevocationOfItsBanksKey"),
+            "the locked batch is certified"));
   }
 
   private static Mutation createMutation(
