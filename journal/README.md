@@ -21,6 +21,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Failover in hundreds of milliseconds](fast-failover.md)
 - [One timeout policy](timeout-policy.md)
 - [Who checks a bank's signature](bank-signature-checks.md)
+- [Verification on all voters](verification-on-all-voters.md)
 - [Padding in batches](batch-padding.md)
 
 ## Global order and exchange
