@@ -33,6 +33,13 @@ final class AcceptorMutations {
             Detector.create(ORDER, "nonAcceptorsCommitNothingWithAMinorityOfTheAcceptors"),
             "P1: .* is durable only in"),
         new Mutation(
+            "acceptors: an omitted chain is imported by nobody",
+            "core.merge.MergePlanner",
+            "dispatcher.isOmitted(clusterId, coordinatorId)",
+            "false",
+            Detector.create(ORDER, "acceptorsImportAChainThatTheCutsOmit"),
+            "timeout"),
+        new Mutation(
             "acceptors: a non-acceptor may import",
             "core.merge.ImportRules",
             "imports.getCount() != expectedCount",

@@ -4,13 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.protocol.codec.ByteReader;
+import io.kestrel.protocol.genesis.Genesis;
 import io.kestrel.protocol.genesis.SnapshotInterval;
 import io.kestrel.protocol.runtime.Cancellable;
+import io.kestrel.support.GenesisFile;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -110,6 +116,50 @@ class AcceptorTest extends ReviewScenario {
       assertThat(measureTimeToReceipt(LAGOS)).isLessThan(Duration.ofMillis(1_500));
     }
     assertThat(getEventCount("outcome_refused")).isZero();
+  }
+
+  /** The coordinator is lost, and no term can start. */
+  @Test
+  void acceptorsImportAChainThatTheCutsOmit() {
+    genesisAcceptorIds = List.of(FRANKFURT, SINGAPORE);
+    startNetwork(4, 4, 4);
+    saveTransfer(SAO_PAULO);
+    long[] importedHeight = {0};
+    getLeader(SINGAPORE)
+        .getReplica()
+        .addChainListener(
+            (chain, batch, _) -> {
+              if (chain.getClusterId() == SINGAPORE) {
+                importedHeight[0] = batch.getHeader().imports().getHeight(SAO_PAULO);
+              }
+            });
+    destroyRegion(FRANKFURT);
+    simulation.runFor(Duration.ofSeconds(1));
+    long height = getLeader(SAO_PAULO).getReplica().getStatus().ordering().height();
+
+    simulation.runUntil("the import", () -> importedHeight[0] >= height, Duration.ofSeconds(2));
+  }
+
+  @Test
+  void recoveredGenesisKeepsItsOwnAcceptorsAndThoseOfTheOldNetwork(@TempDir Path directory)
+      throws IOException {
+    genesisAcceptorIds = List.of(FRANKFURT);
+    startNetwork(4, 4);
+    simulation.finish(TIMEOUT);
+    Genesis genesis =
+        new Simulation(simulation.getSettings(), List.of(SINGAPORE), simulation).getGenesis();
+
+    GenesisFile.write(directory.resolve("genesis.toml"), genesis);
+
+    assertThat(
+            List.of(
+                GenesisFile.readUnverified(directory.resolve("genesis.toml")),
+                ByteReader.decode(genesis.toBytes(), Genesis::decode)))
+        .allSatisfy(
+            copy ->
+                assertThat(copy.listLineage())
+                    .extracting(Genesis::listAcceptorNames)
+                    .containsExactly(List.of("frankfurt"), List.of("singapore")));
   }
 
   @Test
