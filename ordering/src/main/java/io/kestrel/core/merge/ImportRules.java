@@ -131,8 +131,8 @@ public final class ImportRules {
         topology.isAcceptor(header.clusterId()) ? topology.clusterIds().size() - 1 : 0;
     if (imports.getCount() != expectedCount) {
       throw new VerificationException(
-          "imports=%s, expected %d of the chains of %s"
-              .formatted(imports, expectedCount, topology));
+          "imports=%s, expected %s of %s"
+              .formatted(imports, expectedCount > 0 ? "the other chains" : "no chain", topology));
     }
     for (int index = 0; index < imports.getCount(); index++) {
       int clusterId = imports.getClusterIdAt(index);

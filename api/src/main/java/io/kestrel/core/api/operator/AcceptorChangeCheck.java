@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class AcceptorChangeCheck {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final String INCOMPLETE_HISTORY_REFUSAL =
-      "none of the remaining acceptors confirms that it holds the whole history. Wait for their"
-          + " backfill, and check their archives; or add --allow-incomplete-history if the region"
-          + " is lost for good.";
+      "none of the remaining regions confirms that it holds the whole history, and only an acceptor"
+          + " counts. Wait for their backfill, and check their archives; or add"
+          + " --allow-incomplete-history if the region is lost for good.";
 
   private static final String UNCONFIRMED_ACCEPTORS_REFUSAL =
       "each promoted region, and a majority of the new acceptors, must confirm that it holds the"
