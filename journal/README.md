@@ -106,6 +106,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [One bank that holds everything](one-bank-holds-everything.md)
 - [The payee's latency](feed-latency.md)
 - [Connected banks](connected-banks.md)
+- [The cost of 10,000 connected banks](cost-per-session.md)
 - [Catching up on a feed](feed-catch-up.md)
 - [Overload](overload.md)
 - [Admission at the receiver](admission.md)
