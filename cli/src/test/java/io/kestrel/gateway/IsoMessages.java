@@ -22,21 +22,21 @@ import org.jspecify.annotations.Nullable;
 import org.xml.sax.SAXException;
 
 /** Builds messages from the examples, and reads the product's. */
-final class IsoMessages {
+public final class IsoMessages {
   static final @Nullable String VECTOR_DIRECTORY = System.getenv("KESTREL_ISO20022_VECTORS");
   private static final Map<String, Schema> SCHEMAS = new ConcurrentHashMap<>();
 
   private IsoMessages() {}
 
   /** Returns an example whose UETR and TxId come from {@code id}. */
-  static String createMessage(String exampleName, UUID id) throws IOException {
+  public static String createMessage(String exampleName, UUID id) throws IOException {
     return Files.readString(
             KestrelProcess.CHECKOUT.resolve("examples/iso20022/" + exampleName + ".xml"))
         .replace("7a1c5e0d-2b4f-4c8a-9d36-51e8f0b7c924", id.toString())
         .replace("TX-0017", "TX-" + id.getMostSignificantBits());
   }
 
-  static List<String> listValues(String document, String elementName) {
+  public static List<String> listValues(String document, String elementName) {
     return Pattern.compile("<" + elementName + "(?: [^>]*)?>([^<]*)")
         .matcher(document)
         .results()

@@ -195,7 +195,7 @@ public abstract sealed class AccountReader extends PrincipalClient
                     : currentRead.get());
   }
 
-  private CompletableFuture<Optional<EntryReceipt>> findEntryInAnyPrefix(long position) {
+  final CompletableFuture<Optional<EntryReceipt>> findEntryInAnyPrefix(long position) {
     return runCall(
             callContext ->
                 core.getReads()

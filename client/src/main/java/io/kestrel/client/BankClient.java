@@ -522,7 +522,7 @@ public final class BankClient extends AccountReader {
     return runSettlementRead(reader -> reader.findCredit(query));
   }
 
-  private SettlementQuery createIncomingQuery(int payerBankId, UUID key) {
+  SettlementQuery createIncomingQuery(int payerBankId, UUID key) {
     ClientSettings.requireInRange("payerBankId", payerBankId, 0, Integer.MAX_VALUE);
     return new SettlementQuery.IncomingPayment(
         payerBankId, requireNonNull(key, "key"), getBankId());
@@ -547,11 +547,19 @@ public final class BankClient extends AccountReader {
    */
   public CompletableFuture<Verified<Optional<TransferReceipt>>> findNextIncomingPayment(
       int firstPayerBankId, UUID key) {
-    ClientSettings.requireInRange("firstPayerBankId", firstPayerBankId, 0, Integer.MAX_VALUE);
-    SettlementQuery query =
-        new SettlementQuery.NextIncomingPayment(
-            firstPayerBankId, requireNonNull(key, "key"), getBankId());
+    SettlementQuery query = createNextIncomingQuery(firstPayerBankId, key);
     return runSettlementRead(reader -> reader.findIncomingPayment(query));
+  }
+
+  SettlementQuery createNextIncomingQuery(int firstPayerBankId, UUID key) {
+    ClientSettings.requireInRange("firstPayerBankId", firstPayerBankId, 0, Integer.MAX_VALUE);
+    return new SettlementQuery.NextIncomingPayment(
+        firstPayerBankId, requireNonNull(key, "key"), getBankId());
+  }
+
+  /** Returns the reads that wait for no other region, with this client's deadline. */
+  public RegionalReader getRegionalReader() {
+    return new RegionalReader(this);
   }
 
   /**
@@ -682,7 +690,7 @@ public final class BankClient extends AccountReader {
                 .thenCompose(
                     ignored ->
                         core.getReturnSubmitter()
-                            .submitReturn(client, order, call::reportRecorded)),
+                            .submitReturn(client, order, client.getRegionalReader()::readReturns, call::reportRecorded)),
         outcome -> outcome);
   }
 

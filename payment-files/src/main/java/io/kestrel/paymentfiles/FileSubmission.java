@@ -52,6 +52,7 @@ final class FileSubmission {
       new AtomicInteger(new SecureRandom().nextInt());
 
   private final int runNumber = NEXT_RUN_NUMBER.getAndIncrement();
+  private final long startMillis = System.currentTimeMillis();
   private final LedgerClient bank;
   private final LedgerClient.BankStatus status;
   private final InstructionSpool spool;
@@ -450,10 +451,9 @@ final class FileSubmission {
         value -> createResult(new SubmissionWindow.Answer(new RowPlan.Send(row), null), value));
   }
 
-  /** Replaces each reservation by its end, if it has one. */
+  /** Replaces each reservation that may have ended by its end, if it has one. */
   private List<InstructionResult> followReservations(List<InstructionResult> results) {
-    if (results.stream()
-        .noneMatch(result -> result.status() == InstructionResult.Status.RESERVED)) {
+    if (results.stream().noneMatch(this::mayHaveEnded)) {
       return results;
     }
     return results.stream()
@@ -461,8 +461,26 @@ final class FileSubmission {
         .toList();
   }
 
-  private InstructionResult followReservation(InstructionResult result) {
+  /**
+   * A reservation that this run has made was open during the run, so that status needs no read. Its
+   * deadline tells it from that of an earlier run with an equal number.
+   */
+  private boolean mayHaveEnded(InstructionResult result) {
     if (result.status() != InstructionResult.Status.RESERVED) {
+      return false;
+    }
+    TransferReceipt reservation = requireNonNull(result.receipt());
+    Duration duration = delivery.findReservationDuration(result.instruction());
+    long deadlineMillis = ((Action.Reservation) reservation.getTransfer().action()).deadlineMillis();
+    return duration == null
+        || reservation.getPosition() < status.ledgerSize()
+        || TransactionHashes.hasOtherRun(reservation.getTransfer(), runNumber)
+        || deadlineMillis < startMillis + duration.toMillis()
+        || deadlineMillis <= System.currentTimeMillis();
+  }
+
+  private InstructionResult followReservation(InstructionResult result) {
+    if (!mayHaveEnded(result)) {
       return result;
     }
     TransferReceipt reservation = requireNonNull(result.receipt());

@@ -68,6 +68,10 @@ record FollowUp(
         reader.readLong());
   }
 
+  boolean isRejection() {
+    return code.equals(REJECTION_CODE);
+  }
+
   FollowUp withoutPosition() {
     return new FollowUp(
         ids,

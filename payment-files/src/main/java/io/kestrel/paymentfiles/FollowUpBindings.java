@@ -1,5 +1,7 @@
 package io.kestrel.paymentfiles;
 
+import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.transfer.ReservationRef;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -32,7 +34,10 @@ import org.jspecify.annotations.Nullable;
  * Records for which payer's bank a pacs.004 or a pacs.002 was first executed, so that no change of
  * the directory leads its resend to another bank's payment. A binding is a cancellation of a key
  * that depends only on the message, with that bank in its reference. Its alternate ID binds the
- * payer's agent and the original's {@code TxId} to that bank, for resends in other words. Calls
+ * payer's agent and the original's {@code TxId} to that bank, for resends in other words.
+ *
+ * <p>A reservation ends once under any ID, so a commit or a rejection can be its own binding. It
+ * then has that key as its ID, and the {@linkplain #createAgentTag agent} in its file hash. Calls
  * block, and throw as those of {@link IncomingPayments} do. Thread-safe.
  */
 record FollowUpBindings(BankClient bank, LedgerClient ledger) {
@@ -40,6 +45,9 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
   private static final Pattern REFERENCE = Pattern.compile(REFERENCE_PREFIX + "([0-9]{1,10})");
 
   private static final int ANY_BANK_ID = -1;
+
+  /** The upper half of an agent's tag. It lacks the marker of a payment's file hash. */
+  private static final long AGENT_TAG_MARKER = 0x616e_7377_6572_0000L;
 
   /** {@code name} tells the follow-ups of one original apart. */
   static UUID deriveKey(FollowUp followUp, String name) {
@@ -72,25 +80,39 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
    * payerBankId} share. An agent can name several banks, in turn or by its branches.
    */
   static UUID deriveAgentKey(FollowUp followUp, UUID transactionKey, int payerBankId) {
-    return deriveAgentKey(
-        StringUtils.substringBefore(followUp.route().payer().formatAgentIds(), ','),
-        transactionKey,
-        payerBankId);
+    return deriveAgentKey(getPayerAgentId(followUp), transactionKey, payerBankId);
+  }
+
+  /** Returns the file hash that shows which payer's agent a commit or a rejection has named. */
+  static UUID createAgentTag(FollowUp followUp) {
+    return new UUID(AGENT_TAG_MARKER, TransferIds.computeHash("answer-agent", getHeadOffice(getPayerAgentId(followUp))));
+  }
+
+  static boolean hasAgentTag(TransferReceipt answer) {
+    UUID fileHash = answer.getTransfer().fileHash();
+    return fileHash != null && fileHash.getMostSignificantBits() == AGENT_TAG_MARKER;
+  }
+
+  private static String getPayerAgentId(FollowUp followUp) {
+    return StringUtils.substringBefore(followUp.route().payer().formatAgentIds(), ',');
+  }
+
+  /** A branch counts as its head office, since the directory need not list it. */
+  private static String getHeadOffice(String agentId) {
+    return agentId.isEmpty() ? "" : AgentId.parse(agentId).getHeadOffice().text();
   }
 
   /**
    * Returns the key that marks a follow-up whose original may not be found by {@code
    * transactionKey}.
    */
-  private static UUID deriveMarkerKey(FollowUp followUp, UUID transactionKey) {
+  static UUID deriveMarkerKey(FollowUp followUp, UUID transactionKey) {
     return deriveAgentKey(followUp, transactionKey, ANY_BANK_ID);
   }
 
-  /** A branch counts as its head office, since the directory need not list it. */
   private static UUID deriveAgentKey(String agentId, UUID transactionKey, int payerBankId) {
-    String headOffice = agentId.isEmpty() ? "" : AgentId.parse(agentId).getHeadOffice().text();
     return PaymentKeys.deriveKey(
-        "follow-up-agent", headOffice + ";" + transactionKey + ";" + payerBankId);
+        "follow-up-agent", getHeadOffice(agentId) + ";" + transactionKey + ";" + payerBankId);
   }
 
   /**
@@ -118,7 +140,7 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
       Staleness.requireCurrent(entries);
       return null;
     }
-    return parseBankId(binding);
+    return readBankId(binding);
   }
 
   /**
@@ -127,13 +149,7 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
    */
   int bindKey(UUID key, FollowUp followUp, TransferReceipt original, boolean isRouted) {
     int payerBankId = original.getEntry().getPayerBankId();
-    Transfer payment = original.getTransfer();
-    UUID transactionKey =
-        requireNonNullElse(
-            followUp.ids().findTransactionKey(),
-            PaymentKeys.hasTransactionIdOfUuid(payment)
-                ? payment.id()
-                : requireNonNullElse(payment.alternateId(), payment.id()));
+    UUID transactionKey = selectTransactionKey(followUp, original);
     Predicate<Directory> isRouteValid =
         directory -> !isRouted || followUp.route().payer().mayBeBank(directory, payerBankId);
     if (!hasOwnKey(original, transactionKey)) {
@@ -148,8 +164,31 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
     // The outcome has the first binding of the alternate ID, which may be another transaction's.
     return outcome instanceof Outcome.Saved(TransferReceipt receipt)
             && receipt.getTransfer().id().equals(key)
-        ? parseBankId(receipt)
+        ? readBankId(receipt)
         : requireNonNull(findPayerBankId(key));
+  }
+
+  /** Binds the agent of an answer that has failed, since no key leads to its tag. */
+  void bindAgent(FollowUp answer, TransferReceipt reservation) {
+    int payerBankId = reservation.getEntry().getPayerBankId();
+    UUID agentKey = deriveAgentKey(answer, selectTransactionKey(answer, reservation), payerBankId);
+    recordBinding(createBinding(agentKey, payerBankId), _ -> true);
+  }
+
+  /** Records {@code id} as cancelled, and returns false if another transfer has it. */
+  boolean tryCancelId(UUID id) {
+    return recordBinding(Transfer.createCancellation(id, null), _ -> true)
+            instanceof Outcome.Saved(TransferReceipt receipt)
+        && receipt.getResult() == ResultCode.CANCELLED;
+  }
+
+  private static UUID selectTransactionKey(FollowUp followUp, TransferReceipt original) {
+    Transfer payment = original.getTransfer();
+    return requireNonNullElse(
+            followUp.ids().findTransactionKey(),
+            PaymentKeys.hasTransactionIdOfUuid(payment)
+                ? payment.id()
+                : requireNonNullElse(payment.alternateId(), payment.id()));
   }
 
   /**
@@ -164,6 +203,10 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
   static boolean hasOwnKey(TransferReceipt original, UUID key) {
     Transfer payment = original.getTransfer();
     return key.equals(payment.id()) || key.equals(payment.alternateId());
+  }
+
+  static boolean hasOwnKeys(TransferReceipt original, List<UUID> keys) {
+    return keys.stream().allMatch(key -> hasOwnKey(original, key));
   }
 
   private static Transfer createBinding(UUID key, int payerBankId) {
@@ -188,7 +231,14 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
     return outcome;
   }
 
-  private static int parseBankId(TransferReceipt binding) {
+  /** Returns the payer's bank of {@code binding}, which may be an answer. */
+  int readBankId(TransferReceipt binding) {
+    ReservationRef reservation = binding.getTransfer().findReservation();
+    if (reservation != null) {
+      return Retries.awaitRead(() -> bank.getReservation(reservation.position(), bank.getRecoveryCount()), bank.getTimeout())
+          .getEntry()
+          .getPayerBankId();
+    }
     Matcher reference = REFERENCE.matcher(new String(binding.getTransfer().reference(), US_ASCII));
     if (!reference.matches()) {
       throw new RefusalException(

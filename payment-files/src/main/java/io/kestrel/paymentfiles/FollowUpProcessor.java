@@ -1,5 +1,7 @@
 package io.kestrel.paymentfiles;
 
+import io.kestrel.command.CommandFailure;
+import io.kestrel.protocol.entry.TransferEntry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -247,12 +249,9 @@ final class FollowUpProcessor {
     FollowUp.Amount amount = requireNonNull(order.returnedAmount());
     String name =
         order.returnId().isEmpty() ? "amount=" + amount.minorUnits() : "id=" + order.returnId();
-    TransferReceipt payment =
-        bindOriginal(
-            order,
-            incoming.omitForeignReference(order),
-            "return," + name,
-            original -> deriveId("return", original, name));
+    OriginalResolver resolver = createResolver(order, "return," + name, original -> deriveId("return", original, name));
+    TransferReceipt unambiguous = findUnambiguousOriginal(order, resolver);
+    TransferReceipt payment = unambiguous == null ? resolver.bindOriginal() : unambiguous;
     UUID id = deriveId("return", payment, name);
     TransferReceipt recorded = findRecordedEntry(id);
     if (recorded == null
@@ -260,7 +259,26 @@ final class FollowUpProcessor {
         && incoming.ledger().findEntries(List.of(id)).isEmpty()) {
       throw createTimeRefusal(order);
     }
-    return new Step(payment.getPosition(), () -> returnPayment(order, payment, id, recorded));
+    Supplier<TransactionStatus> action = () -> returnPayment(order, payment, id, recorded);
+    return new Step(payment.getPosition(), unambiguous == null ? action : bindConcurrently(resolver, payment, action));
+  }
+
+  /** Starts the binding, and returns an action that runs {@code action} and then waits for it. */
+  private static Supplier<TransactionStatus> bindConcurrently(OriginalResolver resolver, TransferReceipt payment, Supplier<TransactionStatus> action) {
+    CompletableFuture<TransferReceipt> binding =
+        CompletableFuture.supplyAsync(() -> resolver.bindPayment(payment, /* isRouted= */ false), Thread::startVirtualThread);
+    return () -> {
+      TransactionStatus status;
+      try {
+        status = action.get();
+      } catch (RefusalException refusal) {
+        status = refusal.toStatus();
+      }
+      if (status.state() != State.PENDING && binding.join().getPosition() != payment.getPosition()) {
+        throw new CommandFailure("a concurrent resend has named another bank's payment; repeat the message");
+      }
+      return status;
+    };
   }
 
   private static RefusalException createTimeRefusal(FollowUp followUp) {
@@ -274,8 +292,7 @@ final class FollowUpProcessor {
   private @Nullable TransferReceipt findRecordedEntry(UUID id) {
     BankClient client = bank.withTimeout(RECORDED_RETURN_TIMEOUT);
     try {
-      return Retries.awaitRead(() -> client.findEntries(List.of(id)), client.getTimeout())
-          .value()
+      return Retries.awaitRead(() -> client.findEntriesInRegion(List.of(id)), client.getTimeout())
           .get(id);
     } catch (CompletionException _) {
       return null;
@@ -347,7 +364,7 @@ final class FollowUpProcessor {
     boolean isEarlier =
         outcome instanceof Outcome.Saved(TransferReceipt receipt)
             && receipt.getResult() == ResultCode.OK
-            && receipt.getPosition() < payment.getCheckpoint().size();
+            && (recorded != null || receipt.getPosition() < payment.getCheckpoint().size());
     return describeOutcome(outcome)
         .withNote(
             isEarlier
@@ -358,55 +375,71 @@ final class FollowUpProcessor {
 
   /** Finds the original of a pacs.002. */
   Step prepareAnswer(FollowUp answer, String messageId) {
-    FollowUp confirmed = incoming.omitForeignReference(answer);
-    TransferReceipt reservation =
-        bindOriginal(
-            answer,
-            confirmed,
-            "answer," + messageId,
-            original -> deriveAnswerId(answer, original, messageId));
-    if (confirmed.position() != answer.position()
+    OriginalResolver resolver =
+        createResolver(answer, "answer," + messageId, original -> deriveAnswerId(answer, original, messageId));
+    TransferReceipt unambiguous = findUnambiguousOriginal(answer, resolver);
+    if (unambiguous != null) {
+      return new Step(unambiguous.getPosition(), () -> answerUnderKey(answer, resolver, unambiguous));
+    }
+    TransferReceipt reservation = resolver.bindOriginal();
+    if (resolver.followUp().position() != answer.position()
         && incoming.readLatestEntry(reservation).getResult() == ResultCode.RESERVED) {
       // A credit may take that position before a resend with another MsgId.
       bindings.markForeignReference(answer);
     }
-    return new Step(
-        reservation.getPosition(), () -> answerReservation(answer, reservation, messageId));
+    return new Step(reservation.getPosition(), () -> answerReservation(answer, resolver, reservation));
   }
 
-  /** Returns the status of the reserved payment. */
-  private TransactionStatus answerReservation(
-      FollowUp answer, TransferReceipt reservation, String messageId) {
-    boolean isRejection = answer.code().equals(FollowUp.REJECTION_CODE);
+  /** Submits an answer that is its own binding. */
+  private TransactionStatus answerUnderKey(FollowUp answer, OriginalResolver resolver, TransferReceipt reservation) {
+    Outcome outcome = submitAnswer(answer, reservation, resolver.key(), FollowUpBindings.createAgentTag(answer));
+    TransferReceipt receipt = outcome instanceof Outcome.Saved saved ? saved.receipt() : null;
+    if (outcome instanceof Outcome.Conflict || (receipt != null && receipt.getResult() == ResultCode.CANCELLED)) {
+      // Another transaction or process has recorded the key since its look-up.
+      return answerReservation(answer, resolver, resolver.bindOriginal());
+    }
+    if (receipt != null && !receipt.getResult().isSuccess()) {
+      bindings.bindAgent(answer, reservation);
+    }
+    return describeAnswer(answer, reservation, outcome);
+  }
+
+  /** Executes a bound answer, and returns the status of the reserved payment. */
+  private TransactionStatus answerReservation(FollowUp answer, OriginalResolver resolver, TransferReceipt reservation) {
     boolean isEarly = !answer.timeError().isEmpty();
     TransferReceipt latest = isEarly ? incoming.readLatestEntry(reservation) : reservation;
-    String note = "";
-    if (latest.getResult() == ResultCode.RESERVED) {
-      if (isEarly) {
-        throw createTimeRefusal(answer);
-      }
-      // A reservation ends once under any IDs, so a new MsgId may repeat a failed commit.
-      UUID id = deriveAnswerId(answer, reservation, messageId);
-      delivery.deliverFollowUp(
-          answer,
-          isRejection ? TransferKind.REJECTION : TransferKind.COMMIT,
-          id,
-          reservation,
-          /* isRecorded= */ false);
-      Outcome outcome =
-          awaitOutcome(
-              () ->
-                  isRejection
-                      ? bank.rejectReservation(id, reservation)
-                      : bank.commitReservation(
-                          id, reservation, reservation.getTransfer().amount()));
-      if (!(outcome instanceof Outcome.Saved(TransferReceipt receipt))) {
-        return describeOutcome(outcome);
-      }
-      boolean hasEnded = receipt.getResult().isSuccess();
-      latest = hasEnded ? receipt : incoming.readLatestEntry(reservation);
-      note = hasEnded ? "" : "this answer had no effect: " + receipt.getResult().getName();
+    if (latest.getResult() != ResultCode.RESERVED) {
+      return describeReservation(answer, latest, "");
     }
+    if (isEarly) {
+      throw createTimeRefusal(answer);
+    }
+    // A reservation ends once under any IDs, so a new MsgId may repeat a failed commit.
+    UUID id = resolver.idDeriver().apply(reservation);
+    return describeAnswer(answer, reservation, submitAnswer(answer, reservation, id, null));
+  }
+
+  private Outcome submitAnswer(FollowUp answer, TransferReceipt reservation, UUID id, @Nullable UUID agentTag) {
+    TransferEntry entry = reservation.getEntry();
+    Transfer transfer =
+        answer.isRejection()
+            ? entry.createRejection(reservation.getPosition(), id)
+            : entry.createCommit(reservation.getPosition(), id, entry.transfer().amount());
+    delivery.deliverFollowUp(answer, transfer.getKind(), id, reservation, /* isRecorded= */ false);
+    return awaitOutcome(() -> bank.submit(transfer.withFileHash(agentTag)));
+  }
+
+  private TransactionStatus describeAnswer(FollowUp answer, TransferReceipt reservation, Outcome outcome) {
+    if (!(outcome instanceof Outcome.Saved(TransferReceipt receipt))) {
+      return describeOutcome(outcome);
+    }
+    return receipt.getResult().isSuccess()
+        ? describeReservation(answer, receipt, "")
+        : describeReservation(answer, incoming.readLatestEntry(reservation), "this answer had no effect: " + receipt.getResult().getName());
+  }
+
+  private static TransactionStatus describeReservation(FollowUp answer, TransferReceipt latest, String note) {
+    boolean isRejection = answer.isRejection();
     TransactionStatus status = TransactionStatus.createRecorded(latest).withNote(note);
     return switch (status.state()) {
       case FAILED -> isRejection ? status.withState(State.RELEASED) : status;
@@ -421,22 +454,21 @@ final class FollowUpProcessor {
     };
   }
 
-  /**
-   * Returns the original that the transaction had when it was first executed.
-   *
-   * @param confirmed {@code stated} without a clearing system reference that names no credit
-   */
-  private TransferReceipt bindOriginal(
-      FollowUp stated, FollowUp confirmed, String name, Function<TransferReceipt, UUID> deriveId) {
+  /** {@code name} tells the follow-ups of one original apart. */
+  private OriginalResolver createResolver(FollowUp stated, String name, Function<TransferReceipt, UUID> idDeriver) {
     return new OriginalResolver(
-            incoming, bindings, confirmed, FollowUpBindings.deriveKey(stated, name), deriveId)
-        .bindOriginal();
+            incoming, bindings, incoming.omitForeignReference(stated), FollowUpBindings.deriveKey(stated, name), idDeriver);
+  }
+
+  /** A clearing system reference that names no credit may name one at the next resend. */
+  private static @Nullable TransferReceipt findUnambiguousOriginal(FollowUp stated, OriginalResolver resolver) {
+    return resolver.followUp().position() == stated.position() ? resolver.findUnambiguousOriginal() : null;
   }
 
   private static UUID deriveAnswerId(
       FollowUp answer, TransferReceipt reservation, String messageId) {
     return deriveId(
-        answer.code().equals(FollowUp.REJECTION_CODE) ? "rejection" : "commit",
+        answer.isRejection() ? "rejection" : "commit",
         reservation,
         messageId);
   }

@@ -1,5 +1,8 @@
 package io.kestrel.paymentfiles;
 
+import java.util.function.IntFunction;
+import java.util.function.Function;
+import io.kestrel.client.RegionalReader;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.KestrelException;
 import io.kestrel.client.TransferReceipt;
@@ -28,7 +31,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the payments to one bank that messages name. Calls block, and throw {@link
+ * Finds the payments to one bank that messages name. An entry is final, so each read tries the
+ * bank's region first, and only an absence waits for a current ledger. Calls block, and throw {@link
  * CompletionException} or {@link CommandFailure} if a read fails. Thread-safe.
  */
 record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) {
@@ -80,7 +84,9 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
    */
   TransferReceipt readLatestEntry(TransferReceipt payment) {
     return payment.getResult() == ResultCode.RESERVED
-        ? ledger.findReservationEnd(payment.getPosition()).orElse(payment)
+        ? readRegion(reader -> reader.findReservationEnd(payment))
+            .or(() -> ledger.findReservationEnd(payment.getPosition()))
+            .orElse(payment)
         : payment;
   }
 
@@ -169,15 +175,32 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
         .toList();
   }
 
+  /**
+   * Returns the payments of other banks under the first key of {@code ids}. They include all that
+   * precede {@code payment} or the directory's last change.
+   */
+  Stream<TransferReceipt> streamOtherPaymentsInRegion(
+      Identifiers.Transaction ids, TransferReceipt payment) {
+    return ids.listKeys().stream()
+        .limit(1)
+        .flatMap(key -> streamPayments(bankId -> readRegion(reader -> reader.findNextIncomingPayment(bankId, key))))
+        .filter(other -> other.getBankId() != payment.getEntry().getPayerBankId());
+  }
+
   private Stream<TransferReceipt> streamPayments(UUID key) {
+    return streamPayments(bankId -> findNextPayment(bankId, key));
+  }
+
+  private static Stream<TransferReceipt> streamPayments(
+      IntFunction<Optional<TransferReceipt>> nextPaymentFinder) {
     return Stream.iterate(
-            findNextPayment(0, key),
+            nextPaymentFinder.apply(0),
             Optional::isPresent,
             previous -> {
               int bankId = previous.orElseThrow().getBankId();
               return bankId == Integer.MAX_VALUE
                   ? Optional.empty()
-                  : findNextPayment(bankId + 1, key);
+                  : nextPaymentFinder.apply(bankId + 1);
             })
         .map(Optional::orElseThrow);
   }
@@ -204,8 +227,13 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
             .isPresent();
   }
 
-  /** The reads start together, so they share the wait for a current ledger. */
   private List<TransferReceipt> findByKeys(int payerBankId, List<UUID> keys) {
+    Optional<TransferReceipt> first =
+        readRegion(reader -> reader.findIncomingPayment(payerBankId, keys.getFirst()));
+    if (first.isPresent() && FollowUpBindings.hasOwnKeys(first.get(), keys)) {
+      return List.of(first.get());
+    }
+    // The reads start together, so they share the wait for a current ledger.
     return keys.stream()
         .gather(Gatherers.mapConcurrent(keys.size(), key -> findByKey(payerBankId, key)))
         .flatMap(Optional::stream)
@@ -218,6 +246,10 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
 
   private Optional<TransferReceipt> findNextPayment(int firstPayerBankId, UUID key) {
     return awaitPayment(() -> bank.findNextIncomingPayment(firstPayerBankId, key));
+  }
+
+  private <T> T readRegion(Function<RegionalReader, CompletableFuture<T>> read) {
+    return Retries.awaitRead(() -> read.apply(bank.getRegionalReader()), bank.getTimeout());
   }
 
   private Optional<TransferReceipt> awaitPayment(
@@ -259,7 +291,7 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
 
   private @Nullable TransferReceipt findIncomingEntry(long position) {
     try {
-      return Retries.awaitRead(() -> bank.getEntry(position), bank.getTimeout()).value()
+      return readRegion(reader -> reader.findEntry(position)).orElseGet(() -> Retries.awaitRead(() -> bank.getEntry(position), bank.getTimeout()).value())
                   instanceof TransferReceipt receipt
               && (receipt.getResult() == ResultCode.RESERVED
                   ? receipt.getEntry().getPayeeBankId() == bank.getBankId()

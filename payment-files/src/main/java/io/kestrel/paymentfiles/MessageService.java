@@ -98,8 +98,7 @@ public final class MessageService implements AutoCloseable {
 
     /** Returns how many reads of the ledger the answer has open at a time. */
     public int getConcurrentReadCount() {
-      return header == null
-              || (header.ordersPayments(options) && options.reservationDuration == null)
+      return header == null || header.ordersPayments(options)
           ? 0
           : Math.min(getTransactionCount(), FollowUpRun.PAGE_TRANSACTION_COUNT);
     }
@@ -122,9 +121,13 @@ public final class MessageService implements AutoCloseable {
   private final BankStateCache cache;
 
   public MessageService(BankClient bank, EarlierPayments.Factory earlierPayments) {
+    this(bank, earlierPayments, new BankStateCache(bank));
+  }
+
+  MessageService(BankClient bank, EarlierPayments.Factory earlierPayments, BankStateCache cache) {
     this.bank = bank;
     this.earlierPayments = earlierPayments;
-    cache = new BankStateCache(bank);
+    this.cache = cache;
     SdkLedgerClient reader = new SdkLedgerClient(bank, cache);
     lookups = new LookupBatcher(reader::readPage);
     regionalLookups = new LookupBatcher(reader::readRegionalPage);

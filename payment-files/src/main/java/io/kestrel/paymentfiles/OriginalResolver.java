@@ -1,5 +1,6 @@
 package io.kestrel.paymentfiles;
 
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -31,13 +32,83 @@ record OriginalResolver(
     FollowUp followUp,
     UUID key,
     Function<TransferReceipt, UUID> idDeriver) {
+  /**
+   * Returns the original if the transaction may be executed without waiting for a binding, and
+   * otherwise null. Only reads within the region precede that.
+   */
+  @Nullable TransferReceipt findUnambiguousOriginal() {
+    UUID transactionKey = followUp.ids().findTransactionKey();
+    Map<UUID, TransferReceipt> entries =
+        incoming.ledger().findEntriesInRegion(
+                isNamedByTxIdAlone()
+                    ? List.of(key, FollowUpBindings.deriveMarkerKey(followUp, requireNonNull(transactionKey)))
+                    : List.of(key));
+    TransferReceipt binding = entries.get(key);
+    if (binding != null && FollowUpBindings.hasAgentTag(binding)) {
+      return getOriginalOfBank(bindings.readBankId(binding));
+    }
+    if (!entries.isEmpty() || !followUp.timeError().isEmpty()) {
+      return null;
+    }
+    TransferReceipt payment;
+    try {
+      payment = getOriginalByDirectory();
+    } catch (RefusalException _) {
+      return null;
+    }
+    return FollowUpBindings.hasOwnKeys(payment, followUp.ids().listKeys())
+            && !incoming.hasTxIdAsId(followUp.ids(), payment)
+            && (followUp.returnedAmount() == null ? isUnambiguousAnswer(payment) : isUnambiguousReturn(payment))
+        ? payment
+        : null;
+  }
+
+  /** The answer's ID excludes an equal answer for another bank, but not one in other words. */
+  private boolean isUnambiguousAnswer(TransferReceipt payment) {
+    return payment.getResult() == ResultCode.RESERVED
+        && (!isNamedByTxIdAlone()
+            || incoming.streamOtherPaymentsInRegion(followUp.ids(), payment)
+                .noneMatch(other -> incoming.router().hasChangedSince(other.getPosition())));
+  }
+
+  /** A resend for another bank's later payment must be able to {@link #cancelUnboundReturns}. */
+  private boolean isUnambiguousReturn(TransferReceipt payment) {
+    return (followUp.position() != Entry.NO_POSITION || hasEqualAgents(payment))
+        && incoming.streamOtherPaymentsInRegion(followUp.ids(), payment).findAny().isEmpty();
+  }
+
+  /**
+   * While an earlier payment was the only one with its identifiers, this return may have been sent
+   * for it, and may overtake its binding. Cancelling that ID excludes it, or else shows it.
+   */
+  private void cancelUnboundReturns(TransferReceipt payment) {
+    List<TransferReceipt> others =
+        incoming.streamOtherPaymentsInRegion(followUp.ids(), payment)
+            .filter(other -> other.getPosition() < payment.getPosition() && hasEqualAgents(other))
+            .toList();
+    if (others.isEmpty() || isRecorded(key) || isExecuted(payment)) {
+      return;
+    }
+    for (TransferReceipt other : others) {
+      if (!bindings.tryCancelId(idDeriver.apply(other))) {
+        throw createOtherBankRefusal(other, payment);
+      }
+    }
+  }
+
+  private boolean hasEqualAgents(TransferReceipt payment) {
+    return FileTag.hasEqualAgents(followUp.route(), incoming.readPayersEntry(payment).getTransfer());
+  }
+
+  private TransferReceipt getOriginalByDirectory() {
+    return requireOriginal(incoming.getPayment(followUp.ids(), followUp.position(), followUp.route()));
+  }
+
   /** Returns the original, once the transaction is bound to its bank. */
   TransferReceipt bindOriginal() {
     TransferReceipt payment;
     try {
-      payment =
-          requireOriginal(
-              incoming.getPayment(followUp.ids(), followUp.position(), followUp.route()));
+      payment = getOriginalByDirectory();
     } catch (RefusalException refusal) {
       return precedesItsPosition()
           ? new OriginalResolver(incoming, bindings, followUp.withoutPosition(), key, idDeriver)
@@ -47,6 +118,9 @@ record OriginalResolver(
     if (isNamedByTxIdAlone() && !isRecorded(key) && !isExecuted(payment)) {
       rejectOtherBanks(payment);
       rejectPayerOfUnrecordedTxId(payment);
+    }
+    if (followUp.returnedAmount() != null && followUp.position() == Entry.NO_POSITION) {
+      cancelUnboundReturns(payment);
     }
     return bindPayment(payment, /* isRouted= */ true);
   }
@@ -67,7 +141,8 @@ record OriginalResolver(
         .anyMatch(entry -> entry.getPosition() < followUp.position());
   }
 
-  private TransferReceipt bindPayment(TransferReceipt payment, boolean isRouted) {
+  /** Returns {@code payment}, or the original in the bank to which the transaction was bound. */
+  TransferReceipt bindPayment(TransferReceipt payment, boolean isRouted) {
     int payerBankId = payment.getEntry().getPayerBankId();
     int boundBankId;
     try {
@@ -106,8 +181,7 @@ record OriginalResolver(
       }
       incoming.router().requireBank(followUp.route().payee(), incoming.bank().getBankId());
       // A UETR is the same on every route, so only the entry shows whom the agent named.
-      if (!FileTag.hasEqualAgents(
-          followUp.route(), incoming.readPayersEntry(payment).getTransfer())) {
+      if (!hasEqualAgents(payment)) {
         throw new RefusalException(
             State.UNRESOLVED,
             "RC01",
@@ -130,19 +204,24 @@ record OriginalResolver(
       int bankId = other.getEntry().getPayerBankId();
       if ((current == null || bankId != current.getEntry().getPayerBankId())
           && (hasUnboundExecution(other) || mayHaveNamedPayment(other, current))) {
-        throw new RefusalException(
+        throw createOtherBankRefusal(other, current);
+      }
+    }
+  }
+
+  private RefusalException createOtherBankRefusal(TransferReceipt other, @Nullable TransferReceipt current) {
+        return new RefusalException(
             State.UNRESOLVED,
             "RC01",
-            "an earlier transaction with this OrgnlTxId was for the payment of bank %d at position=%d, and the directory has changed; add the position of the original%s"
+            "an earlier transaction with this %s was for the payment of bank %d at position=%d, and the directory has changed; add the position of the original%s"
                 .formatted(
-                    bankId,
+                    isNamedByTxIdAlone() ? "OrgnlTxId" : "OrgnlUETR",
+                    other.getEntry().getPayerBankId(),
                     other.getPosition(),
                     current == null
                         ? ""
                         : ", which is %d by the current directory"
                             .formatted(current.getPosition())));
-      }
-    }
   }
 
   /**
@@ -167,8 +246,7 @@ record OriginalResolver(
    * An execution under an agent that still names the payer of {@code other} is another transaction.
    */
   private boolean hasUnboundExecution(TransferReceipt other) {
-    UUID id = idDeriver.apply(other);
-    TransferReceipt execution = incoming.ledger().findEntries(List.of(id)).get(id);
+    TransferReceipt execution = findExecution(other);
     return execution != null && !hasListedBinding(other, execution.getPosition());
   }
 
@@ -193,6 +271,10 @@ record OriginalResolver(
     if (bindings.findPayerBankId(agentKey) != null) {
       return true;
     }
+    TransferReceipt end = incoming.readLatestEntry(other);
+    if (FollowUpBindings.createAgentTag(followUp).equals(end.getTransfer().fileHash())) {
+      return true;
+    }
     if (followUp.returnedAmount() != null
         || current == null
         || other.getResult() != ResultCode.RESERVED) {
@@ -203,9 +285,8 @@ record OriginalResolver(
     if (marker != null && !hasListedBinding(other, marker.getPosition())) {
       return true;
     }
-    TransferReceipt end = incoming.readLatestEntry(other);
     if (end.getTransfer().getKind().isSubmittedByPayee()) {
-      return !hasListedBinding(other, end.getPosition());
+      return !FollowUpBindings.hasAgentTag(end) && !hasListedBinding(other, end.getPosition());
     }
     UUID fileHash = other.getTransfer().fileHash();
     return fileHash != null
@@ -280,7 +361,13 @@ record OriginalResolver(
   }
 
   private boolean isExecuted(TransferReceipt original) {
-    return isRecorded(idDeriver.apply(original));
+    return findExecution(original) != null;
+  }
+
+  private @Nullable TransferReceipt findExecution(TransferReceipt original) {
+    UUID id = idDeriver.apply(original);
+    TransferReceipt entry = incoming.ledger().findEntries(List.of(id)).get(id);
+    return entry == null || entry.getResult() == ResultCode.CANCELLED ? null : entry;
   }
 
   private boolean isRecorded(UUID id) {

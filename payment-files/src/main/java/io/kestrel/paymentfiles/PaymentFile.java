@@ -159,6 +159,10 @@ public final class PaymentFile implements Closeable {
       if (lock.waitForOtherRun(bank.getTimeout(), output)) {
         machineLock.waitForOtherRun(bank.getTimeout(), output);
       }
+      if (writerFactory instanceof MessageHeader) {
+        // The directory and the bank's status then share one wait for a current ledger.
+        var _ = cache.shareRead();
+      }
       return submit(new SdkLedgerClient(bank, cache), earlierPayments, receipts, output);
     }
   }

@@ -55,8 +55,10 @@ class SdkLedgerClient implements LedgerClient {
 
   @Override
   public BankStatus readStatus() {
+    // Reads that start together share the wait for a current ledger.
+    CompletableFuture<Verified<BankIdentity>> identityRead = bank.getIdentity();
     Verified<Checkpoint> head = bank.getDrainedLedgerHead().join();
-    BankIdentity identity = bank.getIdentity().join().value();
+    BankIdentity identity = identityRead.join().value();
     return new BankStatus(
         head.value().size(),
         head.freshness().isStale() ? Staleness.describeStaleAnswer(head) : null,

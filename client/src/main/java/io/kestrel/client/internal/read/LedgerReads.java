@@ -1,5 +1,6 @@
 package io.kestrel.client.internal.read;
 
+import io.kestrel.protocol.api.GetCheckpoint;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.EntryReceipt;
@@ -128,6 +129,27 @@ public final class LedgerReads {
       CallContext callContext, long position) {
     return applyLimits(
         callContext, () -> window.runRead(callContext, () -> readRange(callContext, position, 1)));
+  }
+
+  /** Runs {@code read} for the application, on one voter's checkpoint of any age. */
+  public <T> CompletableFuture<Verified<T>> readInRegion(
+      CallContext callContext, Function<Checkpoint, CompletableFuture<Verified<T>>> read) {
+    ClientFrame.Builder call =
+        ClientFrame.newBuilder().setGetCheckpoint(GetCheckpoint.getDefaultInstance());
+    return applyLimits(
+        callContext,
+        () -> window.runRead(callContext, () -> readEntries(callContext, call, entries -> entries).thenCompose(answer -> read.apply(answer.checkpoint()))));
+  }
+
+  /**
+   * Runs a {@link QuorumHeadPoll} in the home of {@code bankId}. Completes with nothing unless that
+   * cluster serves the connection's reads and takes writes.
+   */
+  public CompletableFuture<Optional<Checkpoint>> pollHomeHead(CallContext callContext, int bankId) {
+    ClusterSession home = router.findSettledBankSession(bankId);
+    return home == null || !home.equals(router.findReadSession()) || !home.isWritable()
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : new QuorumHeadPoll(home, new ReadBasis(trustedState)).start(scheduler, callContext);
   }
 
   private <T> CompletableFuture<Verified<T>> applyLimits(

@@ -1,5 +1,7 @@
 package io.kestrel.client.internal.settlement;
 
+import io.kestrel.client.Verified;
+import java.util.function.LongFunction;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.BankClient;
@@ -79,14 +81,15 @@ public final class ReturnSubmitter {
    * Queues a return. One whose call ends meanwhile fails at its first read.
    *
    * @param bank the client of the return's call
+   * @param returnsReader reads the returns of the original at a position
    * @param reportRecorded ends that call with an outcome that needs no submission
    */
   @SuppressWarnings("FutureReturnValueIgnored")
   public CompletableFuture<Outcome> submitReturn(
-      BankClient bank, Order order, Function<Outcome, CompletableFuture<Outcome>> reportRecorded) {
+      BankClient bank, Order order, LongFunction<CompletableFuture<ReturnStatus>> returnsReader, Function<Outcome, CompletableFuture<Outcome>> reportRecorded) {
     CompletableFuture<Boolean> start = new CompletableFuture<>();
     CompletableFuture<Outcome> outcome =
-        start.thenCompose(ignored -> submitUnlessRecorded(bank, order, reportRecorded));
+        start.thenCompose(ignored -> submitUnlessRecorded(bank, order, returnsReader, reportRecorded));
     CompletableFuture<Outcome> previous =
         lastOutcomeByOriginal.put(order.originalPosition(), outcome);
     outcome.whenComplete(
@@ -105,9 +108,9 @@ public final class ReturnSubmitter {
    * first return cannot be one, so it needs no look-up.
    */
   private static CompletableFuture<Outcome> submitUnlessRecorded(
-      BankClient bank, Order order, Function<Outcome, CompletableFuture<Outcome>> reportRecorded) {
-    return bank.getReturnStatus(order.originalPosition())
-        .thenApply(status -> requirePayee(bank.getBankId(), status.value()))
+      BankClient bank, Order order, LongFunction<CompletableFuture<ReturnStatus>> returnsReader, Function<Outcome, CompletableFuture<Outcome>> reportRecorded) {
+    return returnsReader.apply(order.originalPosition())
+        .thenApply(status -> requirePayee(bank.getBankId(), status))
         .thenCompose(
             status ->
                 status.lastReturn().isEmpty()
@@ -115,13 +118,16 @@ public final class ReturnSubmitter {
                     : submitLaterReturn(bank, order, status, reportRecorded));
   }
 
+  /** The regional look-up covers the ledger of {@code status}, so only a resend reads again. */
   private static CompletableFuture<Outcome> submitLaterReturn(
       BankClient bank,
       Order order,
       ReturnStatus status,
       Function<Outcome, CompletableFuture<Outcome>> reportRecorded) {
-    return bank.findOutcomes(List.of(order.id()))
-        .thenApply(outcomes -> Optional.ofNullable(outcomes.value().get(order.id())))
+    List<UUID> ids = List.of(order.id());
+    return bank.findEntriesInRegion(ids)
+        .thenCompose(entries -> entries.isEmpty() ? CompletableFuture.completedFuture(Map.<UUID, Outcome>of()) : bank.findOutcomes(ids).thenApply(Verified::value))
+        .thenApply(outcomes -> Optional.ofNullable(outcomes.get(order.id())))
         .thenCompose(
             recorded ->
                 recorded
