@@ -1420,6 +1420,42 @@ class Iso20022Test {
   }
 
   @Test
+  void payeeAsksForTheStatusOfACredit() throws IOException {
+    UUID uetr = UUID.randomUUID();
+    String payment = addTransactionId(createMessage("pacs008", uetr), "TX-" + uetr.getMostSignificantBits());
+    String request = createMessage("pacs028", uetr);
+    String agent = "<InstdAgt><FinInstnId><BICFI>AAAADEF0</BICFI></FinInstnId></InstdAgt>";
+    String addressedRequest = request.replace("</TxInf>", agent + "</TxInf>");
+    assertPost(payee, "/match", request, 404, "PDNG NOOR");
+    assertPost(payer, "?reserve_for_ms=600000", payment, 202, "ACSP");
+    assertPost(payee, "", addressedRequest, 202, "PDNG");
+    List<String> position = listValues(assertPost(payee, "", createMessage("pacs002", uetr), 200, "ACSC"), "ClrSysRef");
+
+    assertThat(
+            List.of(
+                assertPost(payee, "", addressedRequest, 200, "ACSC"),
+                assertPost(payee, "/match", request, 200, "ACSC"),
+                assertFile(2, request, 0, "ACSC", "--match")))
+        .allSatisfy(report -> assertThat(listValues(report, "ClrSysRef")).isEqualTo(position));
+    // These may ask for the payee's onward payment with that UETR.
+    assertThat(assertPost(payee, "", request, 404, "PDNG NOOR")).contains("match");
+    assertPost(payee, "", addressedRequest.replace("AAAA", "CCCC"), 404, "PDNG NOOR");
+  }
+
+  @Test
+  void statusRequestForACreditNamesOnePayer() throws IOException {
+    String payment = addTransactionId(createMessage("pacs008", UUID.randomUUID()), "TWO-PAYERS").replaceAll("<UETR>.*", "");
+    assertPost(payer, "", payment, 200, "ACSC");
+    String report = assertFile(3, payment.replace("AAAA", "CCCC"), 0, "ACSC");
+    String request = createMessage("pacs028", UUID.randomUUID()).replaceAll("<OrgnlUETR>.*", "<OrgnlTxId>TWO-PAYERS</OrgnlTxId>");
+    String addressedRequest = request.replace("</TxInf>", "<InstdAgt><FinInstnId><BICFI>CCCCDEF0</BICFI></FinInstnId></InstdAgt></TxInf>");
+
+    assertPost(payee, "/match", request, 400, "PDNG RC01");
+    assertPost(payee, "", addressedRequest, 404, "PDNG NOOR");
+    assertThat(listValues(assertPost(payee, "/match", addressedRequest, 200, "ACSC"), "ClrSysRef")).isEqualTo(listValues(report, "ClrSysRef"));
+  }
+
+  @Test
   void payeeMatchesCreditWithThePayersMessage() throws IOException {
     UUID id = UUID.randomUUID();
     String message = createMessage("pacs008", id);

@@ -1,5 +1,6 @@
 package io.kestrel.paymentfiles;
 
+import io.kestrel.paymentfiles.iso20022.MessageKind;
 import io.kestrel.command.DurationConverter;
 import io.kestrel.protocol.transfer.Action;
 import io.kestrel.support.InputException;
@@ -100,7 +101,7 @@ public final class FileOptions {
       names = "--match",
       description =
           "As the payee's bank: pay nothing, and compare the payer's pacs.008 or pacs.009 with the"
-              + " credits.")
+              + " credits, or ask for a credit's status with a pacs.028.")
   boolean isMatch;
 
   @Option(
@@ -129,12 +130,18 @@ public final class FileOptions {
     return Clock.system(isMatch ? ZoneOffset.MAX : ZoneId.systemDefault());
   }
 
-  /** Throws {@link InputException} for an option that does not apply to the input. */
-  void validateMode(boolean isCreditTransferMessage) {
-    boolean reserves = reservationDuration != null;
-    if ((isMatch && reserves) || ((isMatch || reserves) && !isCreditTransferMessage)) {
-      throw new InputException(
-          "a reservation or a match needs a pacs.008 or a pacs.009, and excludes the other");
+  /**
+   * Throws {@link InputException} for an option that does not apply to the input.
+   *
+   * @param kind null for a CSV file or a notice
+   */
+  void validateMode(@Nullable MessageKind kind) {
+    boolean isCreditTransfer = kind != null && kind.isCreditTransfer();
+    if (reservationDuration != null && (isMatch || !isCreditTransfer)) {
+      throw new InputException("a reservation needs a pacs.008 or a pacs.009, and excludes a match");
+    }
+    if (isMatch && !isCreditTransfer && kind != MessageKind.STATUS_REQUEST) {
+      throw new InputException("a match needs a pacs.008, a pacs.009 or a pacs.028");
     }
     if (reservationDuration != null
         && (reservationDuration.toMillis() < 1

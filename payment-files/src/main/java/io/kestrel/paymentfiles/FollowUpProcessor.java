@@ -124,7 +124,7 @@ final class FollowUpProcessor {
     return TransactionStatus.createUnrecorded(
         State.NOT_RECORDED,
         "NOOR",
-        "not_recorded: bank %d has made no payment under these identifiers so far; %s"
+        "not_recorded: bank %d has made no payment under these identifiers so far; %s. For a payment to this bank, send the request as a match"
             .formatted(
                 bank.getBankId(),
                 request.ids().uetr().isEmpty()
@@ -154,94 +154,6 @@ final class FollowUpProcessor {
     return mismatch == null
         ? TransactionStatus.createRecorded(incoming.readLatestEntry(payment))
         : TransactionStatus.createConflict(mismatch);
-  }
-
-  /**
-   * Compares a transaction of the payer's message with the payment that this bank has received.
-   * Only a settled payment is a credit, so no other status has a clearing system reference.
-   */
-  TransactionStatus matchCredit(Instruction row) {
-    TransactionStatus status = matchPayment(row);
-    TransferReceipt entry = status.receipt();
-    if (entry == null
-        || status.state() == State.SETTLED
-        || status.state() == State.PARTLY_SETTLED) {
-      return status;
-    }
-    return new TransactionStatus(
-            status.state() == State.RESERVED ? State.NOT_CREDITED : status.state(),
-            status.reasonCode(),
-            null,
-            status.notes())
-        .withNote(
-            "no credit: the entry at position=%d has moved no money"
-                .formatted(entry.getPosition()));
-  }
-
-  private TransactionStatus matchPayment(Instruction row) {
-    Identifiers.Transaction ids = (Identifiers.Transaction) row.identifiers();
-    Route route = requireNonNull(row.route());
-    TransactionStatus status =
-        compareCredit(row, () -> incoming.getPayment(ids, Entry.NO_POSITION, route));
-    if (status.receipt() != null) {
-      return status;
-    }
-    // The entry's hashes show which bank paid this message, also if its agents have moved since.
-    for (TransferReceipt payment : incoming.listEarlierPaymentsByAnyKey(ids)) {
-      if (FileTag.hasOtherAgents(route, incoming.readPayersEntry(payment).getTransfer())) {
-        continue;
-      }
-      TransactionStatus candidate =
-          compareCredit(
-              row,
-              () -> incoming.getPaymentOfBank(ids, Entry.NO_POSITION, route, payment.getBankId()));
-      if (candidate.receipt() != null) {
-        UUID fileHash = incoming.readPayersEntry(payment).getTransfer().fileHash();
-        return fileHash != null && TransactionHashes.hasMarker(fileHash)
-            ? candidate
-            : TransactionStatus.createUnrecorded(
-                State.UNRESOLVED,
-                "RC01",
-                "bank %d paid these identifiers and details at position=%d, but the directory now gives the message's agents other banks"
-                    .formatted(payment.getBankId(), payment.getPosition()));
-      }
-    }
-    return status;
-  }
-
-  private TransactionStatus compareCredit(
-      Instruction row, Supplier<TransferReceipt> paymentReader) {
-    TransferReceipt payment;
-    try {
-      payment = paymentReader.get();
-    } catch (RefusalException refusal) {
-      return refusal.getReasonCode().equals("NOOR")
-          ? TransactionStatus.createUnrecorded(
-              State.NOT_RECORDED, "NOOR", "not_recorded: " + refusal.getMessage())
-          : refusal.toStatus();
-    }
-    Transfer recorded = incoming.readPayersEntry(payment).getTransfer();
-    if (recorded.amount() != row.transfer().amount()
-        || !recorded.currency().equals(row.transfer().currency())) {
-      return TransactionStatus.createConflict(
-          "the amount differs from that of the payment at position=" + payment.getPosition());
-    }
-    if (LegacyReferences.mayBeDerived(recorded)) {
-      return TransactionStatus.createUnrecorded(
-          State.UNRESOLVED,
-          "NARR",
-          "the payment at position=%d has these identifiers and this amount, but a release before 0.4.0 may have made it, so its details cannot be compared; confirm them with the payer"
-              .formatted(payment.getPosition()));
-    }
-    if (!FileTag.hasEqualDetails(
-        row.withAccounts(recorded.payerAccount(), recorded.payeeAccount()), recorded)) {
-      return TransactionStatus.createConflict(
-          "the payment at position=%d has these identifiers and this amount, but %s"
-              .formatted(
-                  payment.getPosition(),
-                  recorded.detailsHash() == null ? "no details hash to compare" : "other details"));
-    }
-    return TransactionStatus.createRecorded(incoming.readLatestEntry(payment));
   }
 
   /** Finds the original of a pacs.004. */

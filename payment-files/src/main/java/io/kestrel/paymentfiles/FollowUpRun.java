@@ -60,6 +60,8 @@ final class FollowUpRun {
   private final FollowUpProcessor processor;
   private final InstructionSpool spool;
   private final MessageHeader header;
+  private final boolean isMatch;
+  private final CreditMatcher matcher;
   private final Set<ErrorCode> readErrorCodes = ConcurrentHashMap.newKeySet();
 
   /**
@@ -74,17 +76,21 @@ final class FollowUpRun {
       LedgerClient ledger,
       InstructionSpool spool,
       MessageHeader header,
+      boolean isMatch,
       Consumer<Outcome> outcomeListener) {
     this.bank = bank;
     this.spool = spool;
     this.header = header;
     this.ledger = ledger;
+    this.isMatch = isMatch;
     keyPolicy =
-        header.type().kind() == MessageKind.STATUS_REQUEST ? ledger.readStatus().keyPolicy() : null;
+        header.type().kind() == MessageKind.STATUS_REQUEST && !isMatch ? ledger.readStatus().keyPolicy() : null;
     router = new RowRouter(ledger);
+    IncomingPayments incoming = new IncomingPayments(bank, ledger, router);
+    matcher = new CreditMatcher(incoming);
     processor =
         new FollowUpProcessor(
-            new IncomingPayments(bank, ledger, router),
+            incoming,
             new MessageDelivery(ledger, spool, null),
             keyPolicy,
             outcomeListener);
@@ -122,7 +128,7 @@ final class FollowUpRun {
               row ->
                   new Task(
                       (Identifiers.Transaction) row.identifiers(),
-                      () -> Step.createFinished(processor.matchCredit(row))))
+                      () -> Step.createFinished(matcher.matchCredit(row))))
           .toList();
     }
     List<FollowUp> page = spool.readFollowUps(PAGE_TRANSACTION_COUNT);
@@ -130,7 +136,7 @@ final class FollowUpRun {
         switch (kind) {
           case RETURN -> processor::prepareReturn;
           case STATUS_REPORT -> answer -> processor.prepareAnswer(answer, header.messageId());
-          default -> startLookup(page).andThen(Step::createFinished);
+          default -> isMatch ? request -> Step.createFinished(matcher.readCreditStatus(request)) : startLookup(page).andThen(Step::createFinished);
         };
     return page.stream()
         .map(followUp -> new Task(followUp.ids(), () -> handler.apply(followUp)))
@@ -153,7 +159,12 @@ final class FollowUpRun {
               .anyMatch(text -> !UuidSpellings.listForTransactionId(text).isEmpty()));
       Verified<Map<UUID, Outcome>> outcomes =
           Retries.awaitRead(() -> bank.findOutcomes(keys), bank.getTimeout());
-      return request -> processor.readStatus(request, outcomes);
+      return request -> {
+        TransactionStatus status = processor.readStatus(request, outcomes);
+        return status.state() == State.NOT_RECORDED && request.ids().listKeys().stream().noneMatch(outcomes.value()::containsKey)
+            ? matcher.findStatusOfNamedCredit(request).orElse(status)
+            : status;
+      };
     } catch (CompletionException | CommandFailure exception) {
       return _ -> {
         throw exception;

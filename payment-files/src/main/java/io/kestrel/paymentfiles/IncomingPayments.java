@@ -57,6 +57,25 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
     return requireStatedAccounts(resolveIdentifiers(ids, position, () -> payerBankId), route);
   }
 
+  /** Like {@link #getPayment}, for identifiers under which only one bank may have paid. */
+  TransferReceipt getPaymentOfAnyBank(Identifiers.Transaction ids, Route route) {
+    router.requireBank(route.payee(), bank.getBankId());
+    List<Integer> payerBankIds =
+        streamPayments(ids.listKeys().getFirst()).limit(2).map(TransferReceipt::getBankId).toList();
+    if (payerBankIds.isEmpty()) {
+      throw new RefusalException(
+          "NOOR",
+          "bank %d has received no payment or reservation with these identifiers".formatted(bank.getBankId()));
+    }
+    if (payerBankIds.size() > 1) {
+      throw new RefusalException(
+          TransactionStatus.State.UNRESOLVED,
+          "RC01",
+          "the banks %s have paid under these identifiers; name the payer's bank in InstdAgt".formatted(payerBankIds));
+    }
+    return getPaymentOfBank(ids, Entry.NO_POSITION, route, payerBankIds.getFirst());
+  }
+
   /** Like {@link #getPayment} without a position, and null instead of a refusal. */
   @Nullable TransferReceipt findPayment(Identifiers.Transaction ids, Route route) {
     try {

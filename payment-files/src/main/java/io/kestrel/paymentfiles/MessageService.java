@@ -66,7 +66,7 @@ public final class MessageService implements AutoCloseable {
       try {
         MessageHeader parsedHeader = reader.readMessage();
         spool.startReading();
-        options.validateMode(parsedHeader.type().kind().isCreditTransfer());
+        options.validateMode(parsedHeader.type().kind());
         header = parsedHeader;
       } catch (InputException exception) {
         errors = String.valueOf(exception.getMessage());
@@ -84,7 +84,7 @@ public final class MessageService implements AutoCloseable {
       try {
         Notice parsed = Notice.findInDocument(body);
         if (parsed != null) {
-          options.validateMode(/* isCreditTransferMessage= */ false);
+          options.validateMode(/* kind= */ null);
           notice = parsed;
         }
       } catch (InputException exception) {
@@ -169,7 +169,7 @@ public final class MessageService implements AutoCloseable {
                 }
               });
       FollowUpRun run =
-          new FollowUpRun(call.getClient(), followUpLedger, message.spool, header, outcomeListener);
+          new FollowUpRun(call.getClient(), followUpLedger, message.spool, header, message.options.isMatch, outcomeListener);
       Set<State> states = run.writeReport(report, status -> status).keySet();
       return new Answer(report.toString(), states, run.getReadErrorCodes());
     } catch (InputException exception) {

@@ -49,7 +49,7 @@ public final class NoticeSubmission {
       if (notice == null) {
         return null;
       }
-      options.validateMode(/* isCreditTransferMessage= */ false);
+      options.validateMode(/* kind= */ null);
       return new NoticeSubmission(notice);
     } catch (InputException exception) {
       throw InstructionSpool.createInvalidInput(

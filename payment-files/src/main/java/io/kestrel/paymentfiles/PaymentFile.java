@@ -79,7 +79,7 @@ public final class PaymentFile implements Closeable {
                   .readInstructions(input, spool);
       spool.startReading();
       options.validateMode(
-          writerFactory instanceof MessageHeader header && header.type().kind().isCreditTransfer());
+          writerFactory instanceof MessageHeader header ? header.type().kind() : null);
       if (options.controlTotal != null
           && options.controlTotal.compareTo(spool.computeControlTotal()) != 0) {
         throw new InputException(
@@ -179,7 +179,7 @@ public final class PaymentFile implements Closeable {
       Path writtenFile;
       try {
         stateCounts =
-            new FollowUpRun(bank, new SdkLedgerClient(bank, cache), spool, header, _ -> {})
+            new FollowUpRun(bank, new SdkLedgerClient(bank, cache), spool, header, options.isMatch, _ -> {})
                 .writeReport(
                     result.getWriter(),
                     status ->
