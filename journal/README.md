@@ -118,6 +118,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Telling a repeated payment from another one](repeated-payments.md)
 - [Paying only what a pacs.008 orders](pacs008-terms.md)
 - [ISO 20022 at the gateway and in files](iso20022.md)
+- [A reservation, an answer and a return in one commit each](one-commit-follow-ups.md)
 - [The gateway's HTTP server](gateway-http-server.md)
 - [No waiting call blocks another at the gateway](gateway-waiting-calls.md)
 - [Keys in an HSM](hsm-keys.md)
@@ -255,12 +256,14 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [`recover inspect` blamed an intact disk for a gap](bugs/gap-blames-intact-source.md)
 - [The gateway rejected an RSA-PSS key](bugs/gateway-rejects-pss-key.md)
 - [A gateway served with the wrong TLS key or without TLS, and a passing fault at its start was final](bugs/gateway-start-errors.md)
+- [A generated Python client failed](bugs/generated-client-fails.md)
 - [No new client could start while the last genesis region was down](bugs/genesis-outage-blocks-clients.md)
 - [No group's file worked after a recovery](bugs/group-file-after-recovery.md)
 - [A reference of 32 hexadecimal digits turned conflicts into saved](bugs/hex-reference-hides-conflict.md)
 - [A `TxId` of 32 hexadecimal digits was paid twice](bugs/hexadecimal-txid-paid-twice.md)
 - [A UUID was paid as a `TxId`, and again with its hyphens](bugs/unhyphenated-txid-paid-twice.md)
 - [The resend of a committed reservation was rejected](bugs/settled-reservation-rejected.md)
+- [The payee's pacs.028 for a settled credit was not found](bugs/payee-status-request-not-found.md)
 - [The manual's rule credited a reservation twice](bugs/matched-reservation-credited-twice.md)
 - [Two overlapping calls of one return were held through an outage](bugs/overlapping-returns-held-in-outage.md)
 - [After a bank's move, an idle client's first payment was refused](bugs/idle-client-refused-after-move.md)
