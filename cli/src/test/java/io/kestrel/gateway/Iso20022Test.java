@@ -1422,14 +1422,16 @@ class Iso20022Test {
   @Test
   void payeeAsksForTheStatusOfACredit() throws IOException {
     UUID uetr = UUID.randomUUID();
-    String payment = addTransactionId(createMessage("pacs008", uetr), "TX-" + uetr.getMostSignificantBits());
+    String payment =
+        addTransactionId(createMessage("pacs008", uetr), "TX-" + uetr.getMostSignificantBits());
     String request = createMessage("pacs028", uetr);
     String agent = "<InstdAgt><FinInstnId><BICFI>AAAADEF0</BICFI></FinInstnId></InstdAgt>";
     String addressedRequest = request.replace("</TxInf>", agent + "</TxInf>");
     assertPost(payee, "/match", request, 404, "PDNG NOOR");
     assertPost(payer, "?reserve_for_ms=600000", payment, 202, "ACSP");
     assertPost(payee, "", addressedRequest, 202, "PDNG");
-    List<String> position = listValues(assertPost(payee, "", createMessage("pacs002", uetr), 200, "ACSC"), "ClrSysRef");
+    List<String> position =
+        listValues(assertPost(payee, "", createMessage("pacs002", uetr), 200, "ACSC"), "ClrSysRef");
 
     assertThat(
             List.of(
@@ -1444,15 +1446,23 @@ class Iso20022Test {
 
   @Test
   void statusRequestForACreditNamesOnePayer() throws IOException {
-    String payment = addTransactionId(createMessage("pacs008", UUID.randomUUID()), "TWO-PAYERS").replaceAll("<UETR>.*", "");
+    String payment =
+        addTransactionId(createMessage("pacs008", UUID.randomUUID()), "TWO-PAYERS")
+            .replaceAll("<UETR>.*", "");
     assertPost(payer, "", payment, 200, "ACSC");
     String report = assertFile(3, payment.replace("AAAA", "CCCC"), 0, "ACSC");
-    String request = createMessage("pacs028", UUID.randomUUID()).replaceAll("<OrgnlUETR>.*", "<OrgnlTxId>TWO-PAYERS</OrgnlTxId>");
-    String addressedRequest = request.replace("</TxInf>", "<InstdAgt><FinInstnId><BICFI>CCCCDEF0</BICFI></FinInstnId></InstdAgt></TxInf>");
+    String request =
+        createMessage("pacs028", UUID.randomUUID())
+            .replaceAll("<OrgnlUETR>.*", "<OrgnlTxId>TWO-PAYERS</OrgnlTxId>");
+    String addressedRequest =
+        request.replace(
+            "</TxInf>",
+            "<InstdAgt><FinInstnId><BICFI>CCCCDEF0</BICFI></FinInstnId></InstdAgt></TxInf>");
 
     assertPost(payee, "/match", request, 400, "PDNG RC01");
     assertPost(payee, "", addressedRequest, 404, "PDNG NOOR");
-    assertThat(listValues(assertPost(payee, "/match", addressedRequest, 200, "ACSC"), "ClrSysRef")).isEqualTo(listValues(report, "ClrSysRef"));
+    assertThat(listValues(assertPost(payee, "/match", addressedRequest, 200, "ACSC"), "ClrSysRef"))
+        .isEqualTo(listValues(report, "ClrSysRef"));
   }
 
   @Test

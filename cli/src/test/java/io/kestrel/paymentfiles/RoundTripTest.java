@@ -85,7 +85,9 @@ class RoundTripTest {
           .report();
     }
 
-    /** Starts {@code call}, and returns once it has signed that many transfers, all still unsent. */
+    /**
+     * Starts {@code call}, and returns once it has signed that many transfers, all still unsent.
+     */
     <T> FutureTask<T> startPaused(int transferCount, Callable<T> call) throws Exception {
       long expectedCount = connection.getStatistics().transferCount() + transferCount;
       transport.pauseSubmissions();
@@ -112,7 +114,9 @@ class RoundTripTest {
       transport.resumeSubmissions();
       T result = task.get();
       assertThat(transport.getConfirmationCount() - confirmationCount).as("confirmations").isZero();
-      assertThat(connection.getStatistics().transferCount()).as("transfers").isEqualTo(expectedCount);
+      assertThat(connection.getStatistics().transferCount())
+          .as("transfers")
+          .isEqualTo(expectedCount);
       return result;
     }
   }
@@ -124,9 +128,11 @@ class RoundTripTest {
 
   @BeforeAll
   void startNetwork(@TempDir Path directory) throws Exception {
-    network = addResource(new BankNetwork(directory, List.of("frankfurt", "frankfurt", "frankfurt")));
+    network =
+        addResource(new BankNetwork(directory, List.of("frankfurt", "frankfurt", "frankfurt")));
     network.executeCommand(
-        List.of(createEntry(1, "AAAADEF0"), createEntry(2, "FFFFAUS0"), createEntry(3, "CCCCDEF0")));
+        List.of(
+            createEntry(1, "AAAADEF0"), createEntry(2, "FFFFAUS0"), createEntry(3, "CCCCDEF0")));
     payer = new CountedBank(1);
     payee = new CountedBank(2);
     otherPayer = new CountedBank(3);
@@ -147,13 +153,21 @@ class RoundTripTest {
         (hasTxId ? "<OrgnlTxId>" + createTxId(id) + "</OrgnlTxId>" : "")
             + (hasUetr ? "<OrgnlUETR>" + id + "</OrgnlUETR>" : "");
     String acceptance = createMessage("pacs002", id).replaceAll("<OrgnlTxId>.*", originalIds);
-    String order = createMessage("pacs004", id).replaceAll("<OrgnlUETR>.*", originalIds).replace("6.00", "1.00");
+    String order =
+        createMessage("pacs004", id)
+            .replaceAll("<OrgnlUETR>.*", originalIds)
+            .replace("6.00", "1.00");
 
-    assertStatus(payer.runInOneCommit(1, () -> payer.sendMessage(createPayment(id), RESERVATION_DURATION)), "ACSP");
+    assertStatus(
+        payer.runInOneCommit(1, () -> payer.sendMessage(createPayment(id), RESERVATION_DURATION)),
+        "ACSP");
     assertStatus(payee.runInOneCommit(1, () -> payee.sendMessage(acceptance, null)), "ACSC");
     assertStatus(payer.sendMessage(createPayment(id), RESERVATION_DURATION), "ACSC");
     for (String returnId : List.of("FIRST", "SECOND")) {
-      assertStatus(payee.runInOneCommit(2, () -> payee.sendMessage(order.replace("RETURN-1", returnId), null)), "ACSC");
+      assertStatus(
+          payee.runInOneCommit(
+              2, () -> payee.sendMessage(order.replace("RETURN-1", returnId), null)),
+          "ACSC");
     }
   }
 
@@ -173,7 +187,9 @@ class RoundTripTest {
   void sdkReturnsInOneCommit() throws Exception {
     long position = getPosition(payer.sendMessage(createPayment(UUID.randomUUID()), null));
 
-    Outcome outcome = payee.runInOneCommit(1, () -> payee.bank.returnTransfer(UUID.randomUUID(), position, 1, new byte[0]).join());
+    Outcome outcome =
+        payee.runInOneCommit(
+            1, () -> payee.bank.returnTransfer(UUID.randomUUID(), position, 1, new byte[0]).join());
 
     assertThat(((Outcome.Saved) outcome).receipt().getResult()).isEqualTo(ResultCode.OK);
   }
@@ -181,7 +197,8 @@ class RoundTripTest {
   /** The first process has sent a follow-up, but the network has not received it. */
   @ParameterizedTest
   @CsvSource({"pacs002,1,DDDD", "pacs004,2,EEEE"})
-  void delayedFollowUpAndItsResendActOnOneBankAfterTheBicMoves(String exampleName, int transferCount, String bankCode) throws Exception {
+  void delayedFollowUpAndItsResendActOnOneBankAfterTheBicMoves(
+      String exampleName, int transferCount, String bankCode) throws Exception {
     String agent = bankCode + "DEF0";
     network.executeCommand(List.of(createEntry(3, "CCCCDEF0", agent), createEntry(1, "AAAADEF0")));
     UUID id = UUID.randomUUID();
@@ -192,7 +209,8 @@ class RoundTripTest {
             .replaceAll("<Orgnl(TxId|UETR)>.*", "<OrgnlUETR>" + id + "</OrgnlUETR>")
             .replace("AAAA", bankCode);
     long firstPosition = getPosition(otherPayer.sendMessage(payment, duration));
-    FutureTask<String> delayed = payee.startPaused(transferCount, () -> payee.sendMessage(followUp, null));
+    FutureTask<String> delayed =
+        payee.startPaused(transferCount, () -> payee.sendMessage(followUp, null));
 
     network.executeCommand(List.of(createEntry(3, "CCCCDEF0"), createEntry(1, "AAAADEF0", agent)));
     long secondPosition = getPosition(payer.sendMessage(payment, duration));
@@ -201,7 +219,9 @@ class RoundTripTest {
     delayed.get();
 
     assertStatus(resendReport, "ACSC");
-    assertThat(Stream.of(firstPosition, secondPosition).filter(position -> hasFollowUp(position, duration != null)))
+    assertThat(
+            Stream.of(firstPosition, secondPosition)
+                .filter(position -> hasFollowUp(position, duration != null)))
         .containsExactly(secondPosition);
   }
 
@@ -214,10 +234,12 @@ class RoundTripTest {
     long firstPosition = getPosition(otherPayer.sendMessage(payment, null));
     UUID returnId = PaymentKeys.deriveKey("return", "3," + id + ",id=RETURN-1");
     payee.bank.returnTransfer(returnId, firstPosition, 600, new byte[0]).join();
-    network.executeCommand(List.of(createEntry(3, "CCCCDEF0"), createEntry(1, "AAAADEF0", "GGGGDEF0")));
+    network.executeCommand(
+        List.of(createEntry(3, "CCCCDEF0"), createEntry(1, "AAAADEF0", "GGGGDEF0")));
     long secondPosition = getPosition(payer.sendMessage(payment, null));
 
-    String report = new CountedBank(2).sendMessage(createMessage("pacs004", id).replace("AAAA", "GGGG"), null);
+    String report =
+        new CountedBank(2).sendMessage(createMessage("pacs004", id).replace("AAAA", "GGGG"), null);
 
     assertStatus(report, "PDNG");
     assertThat(listValues(report, "Cd")).containsExactly("RC01");
@@ -234,7 +256,8 @@ class RoundTripTest {
   }
 
   private static String createPayment(UUID id) throws IOException {
-    return createMessage("pacs008", id).replace("<UETR>", "<TxId>" + createTxId(id) + "</TxId><UETR>");
+    return createMessage("pacs008", id)
+        .replace("<UETR>", "<TxId>" + createTxId(id) + "</TxId><UETR>");
   }
 
   private static String createTxId(UUID id) {

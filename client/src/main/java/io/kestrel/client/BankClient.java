@@ -690,7 +690,11 @@ public final class BankClient extends AccountReader {
                 .thenCompose(
                     ignored ->
                         core.getReturnSubmitter()
-                            .submitReturn(client, order, client.getRegionalReader()::readReturns, call::reportRecorded)),
+                            .submitReturn(
+                                client,
+                                order,
+                                client.getRegionalReader()::readReturns,
+                                call::reportRecorded)),
         outcome -> outcome);
   }
 

@@ -42,7 +42,9 @@ public final class RegionalReader {
     return runRead(reader -> reader.findIncomingPayment(query));
   }
 
-  /** Finds the commit, rejection or expiry of {@code reservation}, which this connection has read. */
+  /**
+   * Finds the commit, rejection or expiry of {@code reservation}, which this connection has read.
+   */
   public CompletableFuture<Optional<TransferReceipt>> findReservationEnd(
       TransferReceipt reservation) {
     long position = requireNonNull(reservation, "reservation").getPosition();

@@ -1,43 +1,19 @@
 package io.kestrel.paymentfiles;
 
-import io.kestrel.command.CommandFailure;
-import io.kestrel.protocol.entry.TransferEntry;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.client.BankClient;
-import io.kestrel.client.Outcome;
-import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.TransferReceipt;
-import io.kestrel.client.Verified;
 import io.kestrel.client.internal.legacy.LegacyReferences;
-import io.kestrel.command.Retries;
-import io.kestrel.command.Staleness;
 import io.kestrel.paymentfiles.iso20022.RefusalException;
 import io.kestrel.paymentfiles.iso20022.Route;
 import io.kestrel.paymentfiles.iso20022.TransactionStatus;
 import io.kestrel.paymentfiles.iso20022.TransactionStatus.State;
 import io.kestrel.protocol.entry.Entry;
-import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.protocol.transfer.Action;
-import io.kestrel.protocol.transfer.KeyPolicy;
 import io.kestrel.protocol.transfer.TransactionHashes;
 import io.kestrel.protocol.transfer.Transfer;
-import io.kestrel.protocol.transfer.TransferKind;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reports the status of payments to this bank, and pays nothing. Calls block, and throw as those of
@@ -62,16 +38,25 @@ record CreditMatcher(IncomingPayments incoming) {
     return mismatch != null && request.findAmountMismatch(latest) != null
         ? TransactionStatus.createConflict(mismatch)
         : describeCredit(TransactionStatus.createRecorded(latest))
-            .withNote("incoming: a payment of bank %d to this bank".formatted(payment.getEntry().getPayerBankId()));
+            .withNote(
+                "incoming: a payment of bank %d to this bank"
+                    .formatted(payment.getEntry().getPayerBankId()));
   }
 
   /**
-   * Answers a pacs.028 that is no match, if it is addressed to a bank that has paid its UETR to this
-   * one. Any other may ask for this bank's onward payment with that UETR, or an equal {@code TxId}.
+   * Answers a pacs.028 that is no match, if it is addressed to a bank that has paid its UETR to
+   * this one. Any other may ask for this bank's onward payment with that UETR, or an equal {@code
+   * TxId}.
    */
   Optional<TransactionStatus> findStatusOfNamedCredit(FollowUp request) {
-    return request.ids().findUetr() != null && request.route().payer().getAgentElement().equals("InstdAgt")
-        ? Optional.of(readCreditStatus(request)).filter(status -> status.state() == State.NOT_CREDITED || status.receipt() != null || status.state() == State.FAILED)
+    return request.ids().findUetr() != null
+            && request.route().payer().getAgentElement().equals("InstdAgt")
+        ? Optional.of(readCreditStatus(request))
+            .filter(
+                status ->
+                    status.state() == State.NOT_CREDITED
+                        || status.receipt() != null
+                        || status.state() == State.FAILED)
         : Optional.empty();
   }
 
@@ -93,7 +78,8 @@ record CreditMatcher(IncomingPayments incoming) {
 
   private static TransactionStatus describeRefusal(RefusalException refusal) {
     return refusal.getReasonCode().equals("NOOR")
-        ? TransactionStatus.createUnrecorded(State.NOT_RECORDED, "NOOR", "not_recorded: " + refusal.getMessage())
+        ? TransactionStatus.createUnrecorded(
+            State.NOT_RECORDED, "NOOR", "not_recorded: " + refusal.getMessage())
         : refusal.toStatus();
   }
 
@@ -177,5 +163,4 @@ record CreditMatcher(IncomingPayments incoming) {
     }
     return TransactionStatus.createRecorded(incoming.readLatestEntry(payment));
   }
-
 }

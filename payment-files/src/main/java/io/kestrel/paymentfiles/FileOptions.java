@@ -1,7 +1,7 @@
 package io.kestrel.paymentfiles;
 
-import io.kestrel.paymentfiles.iso20022.MessageKind;
 import io.kestrel.command.DurationConverter;
+import io.kestrel.paymentfiles.iso20022.MessageKind;
 import io.kestrel.protocol.transfer.Action;
 import io.kestrel.support.InputException;
 import java.math.BigDecimal;
@@ -138,7 +138,8 @@ public final class FileOptions {
   void validateMode(@Nullable MessageKind kind) {
     boolean isCreditTransfer = kind != null && kind.isCreditTransfer();
     if (reservationDuration != null && (isMatch || !isCreditTransfer)) {
-      throw new InputException("a reservation needs a pacs.008 or a pacs.009, and excludes a match");
+      throw new InputException(
+          "a reservation needs a pacs.008 or a pacs.009, and excludes a match");
     }
     if (isMatch && !isCreditTransfer && kind != MessageKind.STATUS_REQUEST) {
       throw new InputException("a match needs a pacs.008, a pacs.009 or a pacs.028");

@@ -471,7 +471,8 @@ final class FileSubmission {
     }
     TransferReceipt reservation = requireNonNull(result.receipt());
     Duration duration = delivery.findReservationDuration(result.instruction());
-    long deadlineMillis = ((Action.Reservation) reservation.getTransfer().action()).deadlineMillis();
+    long deadlineMillis =
+        ((Action.Reservation) reservation.getTransfer().action()).deadlineMillis();
     return duration == null
         || reservation.getPosition() < status.ledgerSize()
         || TransactionHashes.hasOtherRun(reservation.getTransfer(), runNumber)

@@ -1,7 +1,5 @@
 package io.kestrel.paymentfiles;
 
-import io.kestrel.protocol.entry.ResultCode;
-import io.kestrel.protocol.transfer.ReservationRef;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -18,7 +16,9 @@ import io.kestrel.command.Staleness;
 import io.kestrel.paymentfiles.iso20022.RefusalException;
 import io.kestrel.paymentfiles.iso20022.TransactionStatus;
 import io.kestrel.protocol.directory.AgentId;
+import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.Action;
+import io.kestrel.protocol.transfer.ReservationRef;
 import io.kestrel.protocol.transfer.Transfer;
 import java.util.List;
 import java.util.Map;
@@ -85,7 +85,9 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
 
   /** Returns the file hash that shows which payer's agent a commit or a rejection has named. */
   static UUID createAgentTag(FollowUp followUp) {
-    return new UUID(AGENT_TAG_MARKER, TransferIds.computeHash("answer-agent", getHeadOffice(getPayerAgentId(followUp))));
+    return new UUID(
+        AGENT_TAG_MARKER,
+        TransferIds.computeHash("answer-agent", getHeadOffice(getPayerAgentId(followUp))));
   }
 
   static boolean hasAgentTag(TransferReceipt answer) {
@@ -162,10 +164,12 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
                 .withAlternateId(deriveAgentKey(followUp, transactionKey, payerBankId)),
             isRouteValid);
     // The outcome has the first binding of the alternate ID, which may be another transaction's.
-    return outcome instanceof Outcome.Saved(TransferReceipt receipt)
-            && receipt.getTransfer().id().equals(key)
-        ? readBankId(receipt)
-        : requireNonNull(findPayerBankId(key));
+    TransferReceipt binding =
+        outcome instanceof Outcome.Saved(TransferReceipt receipt)
+                && receipt.getTransfer().id().equals(key)
+            ? receipt
+            : ledger.findEntriesInRegion(List.of(key)).get(key);
+    return binding == null ? requireNonNull(findPayerBankId(key)) : readBankId(binding);
   }
 
   /** Binds the agent of an answer that has failed, since no key leads to its tag. */
@@ -185,10 +189,10 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
   private static UUID selectTransactionKey(FollowUp followUp, TransferReceipt original) {
     Transfer payment = original.getTransfer();
     return requireNonNullElse(
-            followUp.ids().findTransactionKey(),
-            PaymentKeys.hasTransactionIdOfUuid(payment)
-                ? payment.id()
-                : requireNonNullElse(payment.alternateId(), payment.id()));
+        followUp.ids().findTransactionKey(),
+        PaymentKeys.hasTransactionIdOfUuid(payment)
+            ? payment.id()
+            : requireNonNullElse(payment.alternateId(), payment.id()));
   }
 
   /**
@@ -235,7 +239,9 @@ record FollowUpBindings(BankClient bank, LedgerClient ledger) {
   int readBankId(TransferReceipt binding) {
     ReservationRef reservation = binding.getTransfer().findReservation();
     if (reservation != null) {
-      return Retries.awaitRead(() -> bank.getReservation(reservation.position(), bank.getRecoveryCount()), bank.getTimeout())
+      return Retries.awaitRead(
+              () -> bank.getReservation(reservation.position(), bank.getRecoveryCount()),
+              bank.getTimeout())
           .getEntry()
           .getPayerBankId();
     }

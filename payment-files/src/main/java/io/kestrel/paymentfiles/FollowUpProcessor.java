@@ -1,7 +1,5 @@
 package io.kestrel.paymentfiles;
 
-import io.kestrel.command.CommandFailure;
-import io.kestrel.protocol.entry.TransferEntry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -10,18 +8,17 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.PaymentKeys;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
-import io.kestrel.client.internal.legacy.LegacyReferences;
+import io.kestrel.command.CommandFailure;
 import io.kestrel.command.Retries;
 import io.kestrel.command.Staleness;
 import io.kestrel.paymentfiles.iso20022.RefusalException;
-import io.kestrel.paymentfiles.iso20022.Route;
 import io.kestrel.paymentfiles.iso20022.TransactionStatus;
 import io.kestrel.paymentfiles.iso20022.TransactionStatus.State;
 import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
+import io.kestrel.protocol.entry.TransferEntry;
 import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.KeyPolicy;
-import io.kestrel.protocol.transfer.TransactionHashes;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKind;
 import java.time.Duration;
@@ -161,7 +158,8 @@ final class FollowUpProcessor {
     FollowUp.Amount amount = requireNonNull(order.returnedAmount());
     String name =
         order.returnId().isEmpty() ? "amount=" + amount.minorUnits() : "id=" + order.returnId();
-    OriginalResolver resolver = createResolver(order, "return," + name, original -> deriveId("return", original, name));
+    OriginalResolver resolver =
+        createResolver(order, "return," + name, original -> deriveId("return", original, name));
     TransferReceipt unambiguous = findUnambiguousOriginal(order, resolver);
     TransferReceipt payment = unambiguous == null ? resolver.bindOriginal() : unambiguous;
     UUID id = deriveId("return", payment, name);
@@ -172,13 +170,17 @@ final class FollowUpProcessor {
       throw createTimeRefusal(order);
     }
     Supplier<TransactionStatus> action = () -> returnPayment(order, payment, id, recorded);
-    return new Step(payment.getPosition(), unambiguous == null ? action : bindConcurrently(resolver, payment, action));
+    return new Step(
+        payment.getPosition(),
+        unambiguous == null ? action : bindConcurrently(resolver, payment, action));
   }
 
   /** Starts the binding, and returns an action that runs {@code action} and then waits for it. */
-  private static Supplier<TransactionStatus> bindConcurrently(OriginalResolver resolver, TransferReceipt payment, Supplier<TransactionStatus> action) {
+  private static Supplier<TransactionStatus> bindConcurrently(
+      OriginalResolver resolver, TransferReceipt payment, Supplier<TransactionStatus> action) {
     CompletableFuture<TransferReceipt> binding =
-        CompletableFuture.supplyAsync(() -> resolver.bindPayment(payment, /* isRouted= */ false), Thread::startVirtualThread);
+        CompletableFuture.supplyAsync(
+            () -> resolver.bindPayment(payment, /* isRouted= */ false), Thread::startVirtualThread);
     return () -> {
       TransactionStatus status;
       try {
@@ -186,8 +188,10 @@ final class FollowUpProcessor {
       } catch (RefusalException refusal) {
         status = refusal.toStatus();
       }
-      if (status.state() != State.PENDING && binding.join().getPosition() != payment.getPosition()) {
-        throw new CommandFailure("a concurrent resend has named another bank's payment; repeat the message");
+      if (status.state() != State.PENDING
+          && binding.join().getPosition() != payment.getPosition()) {
+        throw new CommandFailure(
+            "a concurrent resend has named another bank's payment; repeat the message");
       }
       return status;
     };
@@ -288,10 +292,12 @@ final class FollowUpProcessor {
   /** Finds the original of a pacs.002. */
   Step prepareAnswer(FollowUp answer, String messageId) {
     OriginalResolver resolver =
-        createResolver(answer, "answer," + messageId, original -> deriveAnswerId(answer, original, messageId));
+        createResolver(
+            answer, "answer," + messageId, original -> deriveAnswerId(answer, original, messageId));
     TransferReceipt unambiguous = findUnambiguousOriginal(answer, resolver);
     if (unambiguous != null) {
-      return new Step(unambiguous.getPosition(), () -> answerUnderKey(answer, resolver, unambiguous));
+      return new Step(
+          unambiguous.getPosition(), () -> answerUnderKey(answer, resolver, unambiguous));
     }
     TransferReceipt reservation = resolver.bindOriginal();
     if (resolver.followUp().position() != answer.position()
@@ -299,14 +305,18 @@ final class FollowUpProcessor {
       // A credit may take that position before a resend with another MsgId.
       bindings.markForeignReference(answer);
     }
-    return new Step(reservation.getPosition(), () -> answerReservation(answer, resolver, reservation));
+    return new Step(
+        reservation.getPosition(), () -> answerReservation(answer, resolver, reservation));
   }
 
   /** Submits an answer that is its own binding. */
-  private TransactionStatus answerUnderKey(FollowUp answer, OriginalResolver resolver, TransferReceipt reservation) {
-    Outcome outcome = submitAnswer(answer, reservation, resolver.key(), FollowUpBindings.createAgentTag(answer));
+  private TransactionStatus answerUnderKey(
+      FollowUp answer, OriginalResolver resolver, TransferReceipt reservation) {
+    Outcome outcome =
+        submitAnswer(answer, reservation, resolver.key(), FollowUpBindings.createAgentTag(answer));
     TransferReceipt receipt = outcome instanceof Outcome.Saved saved ? saved.receipt() : null;
-    if (outcome instanceof Outcome.Conflict || (receipt != null && receipt.getResult() == ResultCode.CANCELLED)) {
+    if (outcome instanceof Outcome.Conflict
+        || (receipt != null && receipt.getResult() == ResultCode.CANCELLED)) {
       // Another transaction or process has recorded the key since its look-up.
       return answerReservation(answer, resolver, resolver.bindOriginal());
     }
@@ -317,7 +327,8 @@ final class FollowUpProcessor {
   }
 
   /** Executes a bound answer, and returns the status of the reserved payment. */
-  private TransactionStatus answerReservation(FollowUp answer, OriginalResolver resolver, TransferReceipt reservation) {
+  private TransactionStatus answerReservation(
+      FollowUp answer, OriginalResolver resolver, TransferReceipt reservation) {
     boolean isEarly = !answer.timeError().isEmpty();
     TransferReceipt latest = isEarly ? incoming.readLatestEntry(reservation) : reservation;
     if (latest.getResult() != ResultCode.RESERVED) {
@@ -331,7 +342,8 @@ final class FollowUpProcessor {
     return describeAnswer(answer, reservation, submitAnswer(answer, reservation, id, null));
   }
 
-  private Outcome submitAnswer(FollowUp answer, TransferReceipt reservation, UUID id, @Nullable UUID agentTag) {
+  private Outcome submitAnswer(
+      FollowUp answer, TransferReceipt reservation, UUID id, @Nullable UUID agentTag) {
     TransferEntry entry = reservation.getEntry();
     Transfer transfer =
         answer.isRejection()
@@ -341,16 +353,21 @@ final class FollowUpProcessor {
     return awaitOutcome(() -> bank.submit(transfer.withFileHash(agentTag)));
   }
 
-  private TransactionStatus describeAnswer(FollowUp answer, TransferReceipt reservation, Outcome outcome) {
+  private TransactionStatus describeAnswer(
+      FollowUp answer, TransferReceipt reservation, Outcome outcome) {
     if (!(outcome instanceof Outcome.Saved(TransferReceipt receipt))) {
       return describeOutcome(outcome);
     }
     return receipt.getResult().isSuccess()
         ? describeReservation(answer, receipt, "")
-        : describeReservation(answer, incoming.readLatestEntry(reservation), "this answer had no effect: " + receipt.getResult().getName());
+        : describeReservation(
+            answer,
+            incoming.readLatestEntry(reservation),
+            "this answer had no effect: " + receipt.getResult().getName());
   }
 
-  private static TransactionStatus describeReservation(FollowUp answer, TransferReceipt latest, String note) {
+  private static TransactionStatus describeReservation(
+      FollowUp answer, TransferReceipt latest, String note) {
     boolean isRejection = answer.isRejection();
     TransactionStatus status = TransactionStatus.createRecorded(latest).withNote(note);
     return switch (status.state()) {
@@ -367,22 +384,27 @@ final class FollowUpProcessor {
   }
 
   /** {@code name} tells the follow-ups of one original apart. */
-  private OriginalResolver createResolver(FollowUp stated, String name, Function<TransferReceipt, UUID> idDeriver) {
+  private OriginalResolver createResolver(
+      FollowUp stated, String name, Function<TransferReceipt, UUID> idDeriver) {
     return new OriginalResolver(
-            incoming, bindings, incoming.omitForeignReference(stated), FollowUpBindings.deriveKey(stated, name), idDeriver);
+        incoming,
+        bindings,
+        incoming.omitForeignReference(stated),
+        FollowUpBindings.deriveKey(stated, name),
+        idDeriver);
   }
 
   /** A clearing system reference that names no credit may name one at the next resend. */
-  private static @Nullable TransferReceipt findUnambiguousOriginal(FollowUp stated, OriginalResolver resolver) {
-    return resolver.followUp().position() == stated.position() ? resolver.findUnambiguousOriginal() : null;
+  private static @Nullable TransferReceipt findUnambiguousOriginal(
+      FollowUp stated, OriginalResolver resolver) {
+    return resolver.followUp().position() == stated.position()
+        ? resolver.findUnambiguousOriginal()
+        : null;
   }
 
   private static UUID deriveAnswerId(
       FollowUp answer, TransferReceipt reservation, String messageId) {
-    return deriveId(
-        answer.isRejection() ? "rejection" : "commit",
-        reservation,
-        messageId);
+    return deriveId(answer.isRejection() ? "rejection" : "commit", reservation, messageId);
   }
 
   /** Uses the original's recorded ID, which is the same however a resend names the original. */

@@ -84,16 +84,15 @@ final class FollowUpRun {
     this.ledger = ledger;
     this.isMatch = isMatch;
     keyPolicy =
-        header.type().kind() == MessageKind.STATUS_REQUEST && !isMatch ? ledger.readStatus().keyPolicy() : null;
+        header.type().kind() == MessageKind.STATUS_REQUEST && !isMatch
+            ? ledger.readStatus().keyPolicy()
+            : null;
     router = new RowRouter(ledger);
     IncomingPayments incoming = new IncomingPayments(bank, ledger, router);
     matcher = new CreditMatcher(incoming);
     processor =
         new FollowUpProcessor(
-            incoming,
-            new MessageDelivery(ledger, spool, null),
-            keyPolicy,
-            outcomeListener);
+            incoming, new MessageDelivery(ledger, spool, null), keyPolicy, outcomeListener);
   }
 
   /**
@@ -136,7 +135,10 @@ final class FollowUpRun {
         switch (kind) {
           case RETURN -> processor::prepareReturn;
           case STATUS_REPORT -> answer -> processor.prepareAnswer(answer, header.messageId());
-          default -> isMatch ? request -> Step.createFinished(matcher.readCreditStatus(request)) : startLookup(page).andThen(Step::createFinished);
+          default ->
+              isMatch
+                  ? request -> Step.createFinished(matcher.readCreditStatus(request))
+                  : startLookup(page).andThen(Step::createFinished);
         };
     return page.stream()
         .map(followUp -> new Task(followUp.ids(), () -> handler.apply(followUp)))
@@ -161,7 +163,8 @@ final class FollowUpRun {
           Retries.awaitRead(() -> bank.findOutcomes(keys), bank.getTimeout());
       return request -> {
         TransactionStatus status = processor.readStatus(request, outcomes);
-        return status.state() == State.NOT_RECORDED && request.ids().listKeys().stream().noneMatch(outcomes.value()::containsKey)
+        return status.state() == State.NOT_RECORDED
+                && request.ids().listKeys().stream().noneMatch(outcomes.value()::containsKey)
             ? matcher.findStatusOfNamedCredit(request).orElse(status)
             : status;
       };

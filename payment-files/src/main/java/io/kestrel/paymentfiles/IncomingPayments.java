@@ -1,10 +1,8 @@
 package io.kestrel.paymentfiles;
 
-import java.util.function.IntFunction;
-import java.util.function.Function;
-import io.kestrel.client.RegionalReader;
 import io.kestrel.client.BankClient;
 import io.kestrel.client.KestrelException;
+import io.kestrel.client.RegionalReader;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.Verified;
 import io.kestrel.client.internal.legacy.LegacyReferences;
@@ -24,6 +22,8 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the payments to one bank that messages name. An entry is final, so each read tries the
- * bank's region first, and only an absence waits for a current ledger. Calls block, and throw {@link
- * CompletionException} or {@link CommandFailure} if a read fails. Thread-safe.
+ * bank's region first, and only an absence waits for a current ledger. Calls block, and throw
+ * {@link CompletionException} or {@link CommandFailure} if a read fails. Thread-safe.
  */
 record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) {
 
@@ -65,13 +65,15 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
     if (payerBankIds.isEmpty()) {
       throw new RefusalException(
           "NOOR",
-          "bank %d has received no payment or reservation with these identifiers".formatted(bank.getBankId()));
+          "bank %d has received no payment or reservation with these identifiers"
+              .formatted(bank.getBankId()));
     }
     if (payerBankIds.size() > 1) {
       throw new RefusalException(
           TransactionStatus.State.UNRESOLVED,
           "RC01",
-          "the banks %s have paid under these identifiers; name the payer's bank in InstdAgt".formatted(payerBankIds));
+          "the banks %s have paid under these identifiers; name the payer's bank in InstdAgt"
+              .formatted(payerBankIds));
     }
     return getPaymentOfBank(ids, Entry.NO_POSITION, route, payerBankIds.getFirst());
   }
@@ -202,7 +204,10 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
       Identifiers.Transaction ids, TransferReceipt payment) {
     return ids.listKeys().stream()
         .limit(1)
-        .flatMap(key -> streamPayments(bankId -> readRegion(reader -> reader.findNextIncomingPayment(bankId, key))))
+        .flatMap(
+            key ->
+                streamPayments(
+                    bankId -> readRegion(reader -> reader.findNextIncomingPayment(bankId, key))))
         .filter(other -> other.getBankId() != payment.getEntry().getPayerBankId());
   }
 
@@ -310,7 +315,11 @@ record IncomingPayments(BankClient bank, LedgerClient ledger, RowRouter router) 
 
   private @Nullable TransferReceipt findIncomingEntry(long position) {
     try {
-      return readRegion(reader -> reader.findEntry(position)).orElseGet(() -> Retries.awaitRead(() -> bank.getEntry(position), bank.getTimeout()).value())
+      return readRegion(reader -> reader.findEntry(position))
+                      .orElseGet(
+                          () ->
+                              Retries.awaitRead(() -> bank.getEntry(position), bank.getTimeout())
+                                  .value())
                   instanceof TransferReceipt receipt
               && (receipt.getResult() == ResultCode.RESERVED
                   ? receipt.getEntry().getPayeeBankId() == bank.getBankId()

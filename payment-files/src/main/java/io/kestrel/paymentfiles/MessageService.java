@@ -169,7 +169,13 @@ public final class MessageService implements AutoCloseable {
                 }
               });
       FollowUpRun run =
-          new FollowUpRun(call.getClient(), followUpLedger, message.spool, header, message.options.isMatch, outcomeListener);
+          new FollowUpRun(
+              call.getClient(),
+              followUpLedger,
+              message.spool,
+              header,
+              message.options.isMatch,
+              outcomeListener);
       Set<State> states = run.writeReport(report, status -> status).keySet();
       return new Answer(report.toString(), states, run.getReadErrorCodes());
     } catch (InputException exception) {

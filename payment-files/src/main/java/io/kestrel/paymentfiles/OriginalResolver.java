@@ -1,6 +1,5 @@
 package io.kestrel.paymentfiles;
 
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -12,6 +11,7 @@ import io.kestrel.protocol.entry.Entry;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.protocol.transfer.TransactionHashes;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -39,9 +39,13 @@ record OriginalResolver(
   @Nullable TransferReceipt findUnambiguousOriginal() {
     UUID transactionKey = followUp.ids().findTransactionKey();
     Map<UUID, TransferReceipt> entries =
-        incoming.ledger().findEntriesInRegion(
+        incoming
+            .ledger()
+            .findEntriesInRegion(
                 isNamedByTxIdAlone()
-                    ? List.of(key, FollowUpBindings.deriveMarkerKey(followUp, requireNonNull(transactionKey)))
+                    ? List.of(
+                        key,
+                        FollowUpBindings.deriveMarkerKey(followUp, requireNonNull(transactionKey)))
                     : List.of(key));
     TransferReceipt binding = entries.get(key);
     if (binding != null && FollowUpBindings.hasAgentTag(binding)) {
@@ -58,7 +62,9 @@ record OriginalResolver(
     }
     return FollowUpBindings.hasOwnKeys(payment, followUp.ids().listKeys())
             && !incoming.hasTxIdAsId(followUp.ids(), payment)
-            && (followUp.returnedAmount() == null ? isUnambiguousAnswer(payment) : isUnambiguousReturn(payment))
+            && (followUp.returnedAmount() == null
+                ? isUnambiguousAnswer(payment)
+                : isUnambiguousReturn(payment))
         ? payment
         : null;
   }
@@ -67,7 +73,8 @@ record OriginalResolver(
   private boolean isUnambiguousAnswer(TransferReceipt payment) {
     return payment.getResult() == ResultCode.RESERVED
         && (!isNamedByTxIdAlone()
-            || incoming.streamOtherPaymentsInRegion(followUp.ids(), payment)
+            || incoming
+                .streamOtherPaymentsInRegion(followUp.ids(), payment)
                 .noneMatch(other -> incoming.router().hasChangedSince(other.getPosition())));
   }
 
@@ -83,7 +90,8 @@ record OriginalResolver(
    */
   private void cancelUnboundReturns(TransferReceipt payment) {
     List<TransferReceipt> others =
-        incoming.streamOtherPaymentsInRegion(followUp.ids(), payment)
+        incoming
+            .streamOtherPaymentsInRegion(followUp.ids(), payment)
             .filter(other -> other.getPosition() < payment.getPosition() && hasEqualAgents(other))
             .toList();
     if (others.isEmpty() || isRecorded(key) || isExecuted(payment)) {
@@ -97,11 +105,13 @@ record OriginalResolver(
   }
 
   private boolean hasEqualAgents(TransferReceipt payment) {
-    return FileTag.hasEqualAgents(followUp.route(), incoming.readPayersEntry(payment).getTransfer());
+    return FileTag.hasEqualAgents(
+        followUp.route(), incoming.readPayersEntry(payment).getTransfer());
   }
 
   private TransferReceipt getOriginalByDirectory() {
-    return requireOriginal(incoming.getPayment(followUp.ids(), followUp.position(), followUp.route()));
+    return requireOriginal(
+        incoming.getPayment(followUp.ids(), followUp.position(), followUp.route()));
   }
 
   /** Returns the original, once the transaction is bound to its bank. */
@@ -209,19 +219,19 @@ record OriginalResolver(
     }
   }
 
-  private RefusalException createOtherBankRefusal(TransferReceipt other, @Nullable TransferReceipt current) {
-        return new RefusalException(
-            State.UNRESOLVED,
-            "RC01",
-            "an earlier transaction with this %s was for the payment of bank %d at position=%d, and the directory has changed; add the position of the original%s"
-                .formatted(
-                    isNamedByTxIdAlone() ? "OrgnlTxId" : "OrgnlUETR",
-                    other.getEntry().getPayerBankId(),
-                    other.getPosition(),
-                    current == null
-                        ? ""
-                        : ", which is %d by the current directory"
-                            .formatted(current.getPosition())));
+  private RefusalException createOtherBankRefusal(
+      TransferReceipt other, @Nullable TransferReceipt current) {
+    return new RefusalException(
+        State.UNRESOLVED,
+        "RC01",
+        "an earlier transaction with this %s was for the payment of bank %d at position=%d, and the directory has changed; add the position of the original%s"
+            .formatted(
+                isNamedByTxIdAlone() ? "OrgnlTxId" : "OrgnlUETR",
+                other.getEntry().getPayerBankId(),
+                other.getPosition(),
+                current == null
+                    ? ""
+                    : ", which is %d by the current directory".formatted(current.getPosition())));
   }
 
   /**

@@ -179,7 +179,8 @@ public final class PaymentFile implements Closeable {
       Path writtenFile;
       try {
         stateCounts =
-            new FollowUpRun(bank, new SdkLedgerClient(bank, cache), spool, header, options.isMatch, _ -> {})
+            new FollowUpRun(
+                    bank, new SdkLedgerClient(bank, cache), spool, header, options.isMatch, _ -> {})
                 .writeReport(
                     result.getWriter(),
                     status ->

@@ -1,6 +1,5 @@
 package io.kestrel.client.internal.read;
 
-import io.kestrel.protocol.api.GetCheckpoint;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.EntryReceipt;
@@ -20,6 +19,7 @@ import io.kestrel.protocol.VerificationException;
 import io.kestrel.protocol.api.ClientFrame;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.Failure;
+import io.kestrel.protocol.api.GetCheckpoint;
 import io.kestrel.protocol.api.GetEntries;
 import io.kestrel.protocol.api.GetLinkedEntries;
 import io.kestrel.protocol.api.ProvenEntries;
@@ -138,7 +138,12 @@ public final class LedgerReads {
         ClientFrame.newBuilder().setGetCheckpoint(GetCheckpoint.getDefaultInstance());
     return applyLimits(
         callContext,
-        () -> window.runRead(callContext, () -> readEntries(callContext, call, entries -> entries).thenCompose(answer -> read.apply(answer.checkpoint()))));
+        () ->
+            window.runRead(
+                callContext,
+                () ->
+                    readEntries(callContext, call, entries -> entries)
+                        .thenCompose(answer -> read.apply(answer.checkpoint()))));
   }
 
   /**

@@ -1,19 +1,13 @@
 package io.kestrel.client.internal.read;
 
-import io.kestrel.client.Verified;
 import io.kestrel.client.internal.session.CallContext;
-import io.kestrel.client.internal.session.CallFailedException;
 import io.kestrel.client.internal.session.ClusterSession;
 import io.kestrel.client.internal.session.ReplicaLink;
 import io.kestrel.client.internal.session.VoterPoll;
-import io.kestrel.protocol.VerificationException;
-import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.receipt.Checkpoint;
 import io.kestrel.protocol.runtime.Scheduler;
-import java.util.HashSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +30,8 @@ final class QuorumHeadPoll implements VoterPoll.Counter {
 
   /** Completes with nothing if no quorum answers. */
   CompletableFuture<Optional<Checkpoint>> start(Scheduler scheduler, CallContext callContext) {
-    return VoterPoll.start(scheduler, callContext, session, basis.createCheckpointCall(session), quorumSize, this)
+    return VoterPoll.start(
+            scheduler, callContext, session, basis.createCheckpointCall(session), quorumSize, this)
         .thenApply(isDecided -> isDecided ? Optional.ofNullable(head) : Optional.empty());
   }
 

@@ -1,7 +1,5 @@
 package io.kestrel.client.internal.settlement;
 
-import io.kestrel.client.Verified;
-import java.util.function.LongFunction;
 import static java.util.Objects.requireNonNull;
 
 import io.kestrel.client.BankClient;
@@ -10,6 +8,7 @@ import io.kestrel.client.KestrelException;
 import io.kestrel.client.Outcome;
 import io.kestrel.client.ReturnStatus;
 import io.kestrel.client.TransferReceipt;
+import io.kestrel.client.Verified;
 import io.kestrel.client.internal.session.Failures;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.entry.ResultCode;
@@ -25,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /**
  * Builds each return from its original's last one. A connection's returns of one original are
@@ -86,10 +86,14 @@ public final class ReturnSubmitter {
    */
   @SuppressWarnings("FutureReturnValueIgnored")
   public CompletableFuture<Outcome> submitReturn(
-      BankClient bank, Order order, LongFunction<CompletableFuture<ReturnStatus>> returnsReader, Function<Outcome, CompletableFuture<Outcome>> reportRecorded) {
+      BankClient bank,
+      Order order,
+      LongFunction<CompletableFuture<ReturnStatus>> returnsReader,
+      Function<Outcome, CompletableFuture<Outcome>> reportRecorded) {
     CompletableFuture<Boolean> start = new CompletableFuture<>();
     CompletableFuture<Outcome> outcome =
-        start.thenCompose(ignored -> submitUnlessRecorded(bank, order, returnsReader, reportRecorded));
+        start.thenCompose(
+            ignored -> submitUnlessRecorded(bank, order, returnsReader, reportRecorded));
     CompletableFuture<Outcome> previous =
         lastOutcomeByOriginal.put(order.originalPosition(), outcome);
     outcome.whenComplete(
@@ -108,8 +112,12 @@ public final class ReturnSubmitter {
    * first return cannot be one, so it needs no look-up.
    */
   private static CompletableFuture<Outcome> submitUnlessRecorded(
-      BankClient bank, Order order, LongFunction<CompletableFuture<ReturnStatus>> returnsReader, Function<Outcome, CompletableFuture<Outcome>> reportRecorded) {
-    return returnsReader.apply(order.originalPosition())
+      BankClient bank,
+      Order order,
+      LongFunction<CompletableFuture<ReturnStatus>> returnsReader,
+      Function<Outcome, CompletableFuture<Outcome>> reportRecorded) {
+    return returnsReader
+        .apply(order.originalPosition())
         .thenApply(status -> requirePayee(bank.getBankId(), status))
         .thenCompose(
             status ->
@@ -126,7 +134,11 @@ public final class ReturnSubmitter {
       Function<Outcome, CompletableFuture<Outcome>> reportRecorded) {
     List<UUID> ids = List.of(order.id());
     return bank.findEntriesInRegion(ids)
-        .thenCompose(entries -> entries.isEmpty() ? CompletableFuture.completedFuture(Map.<UUID, Outcome>of()) : bank.findOutcomes(ids).thenApply(Verified::value))
+        .thenCompose(
+            entries ->
+                entries.isEmpty()
+                    ? CompletableFuture.completedFuture(Map.<UUID, Outcome>of())
+                    : bank.findOutcomes(ids).thenApply(Verified::value))
         .thenApply(outcomes -> Optional.ofNullable(outcomes.get(order.id())))
         .thenCompose(
             recorded ->
