@@ -247,3 +247,13 @@ tests:
         exp_alerts:
           - exp_labels: {region: lagos, severity: warning}
             exp_annotations: {summary: "lagos has little headroom. kestrel status shows what limits it, and the throttled banks."}
+
+  - name: a warm spare does not alert
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_serving{region="lagos", instance="a"}', values: 0x19}
+      - {series: 'kestrel_history_complete{region="lagos", instance="a"}', values: 1x19}
+      - {series: 'kestrel_is_voter{region="lagos", instance="a"}', values: 0x19}
+      - {series: 'kestrel_spares{region="lagos", instance="a"}', values: 1x19}
+    alert_rule_test:
+      - {eval_time: 15m, alertname: KestrelReplicaNotReady, exp_alerts: []}

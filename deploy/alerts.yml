@@ -95,7 +95,8 @@ groups:
         annotations:
           summary: "{{ $labels.region }} keeps changing its leader. Check disks, CPU and links."
       - alert: KestrelReplicaNotReady
-        expr: kestrel_serving == 0 unless kestrel_history_complete == 0
+        # A warm spare is a member that is no voter, and serves no client.
+        expr: kestrel_serving == 0 unless kestrel_history_complete == 0 unless (kestrel_is_voter == 0 and kestrel_spares > 0)
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -46,3 +46,13 @@ The first voters all reach their age together, and would use up the hour at once
 
 The command has no operator's key, and the metrics port is optional and unauthenticated. A Unix socket limits the path to 108 bytes. So it exchanges two files with the replica in the data directory.
 A query is valid for 5 s, so a killed command leaves no request behind that a later start would submit.
+
+## Measurements
+
+On virtual time, a retirement with a warm spare is released in under 10 s in a network of three regions; `SpareRotationTest` asserts that for every voter.
+
+On real processes, one region of 4 voters with its spares and banks shared 2 busy cores, at 300 transfers a second (`workloads/rotation.toml`, reduced to one region). All four voters retired in a row, and then one was killed.
+None of 30,059 transfers was refused or lost. The two retirements with a warm spare took 1.9 s and 2.7 s from the request to the report of the release. The next two spares had just been started, and took 8.5 s and 17.9 s.
+The dead voter was replaced after 10.7 s, with a timeout of 10 s, and released 1.2 s later. The cores were saturated, so this run says nothing about the p99. A ledger of 200 million entries has not been measured.
+
+A warm spare holds the history and serves no client, which would have fired `KestrelReplicaNotReady` for ever. That alert now leaves it out.
