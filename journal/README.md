@@ -130,6 +130,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Where the web page runs](dashboard.md)
 - [Draining a voter, and the timelines of the failure rows](draining.md)
 - [Placing roles on fast machines](role-placement.md)
+- [Repair on a slow voter](repair-budget.md)
 - [Diagnosing gray failures](gray-failure-diagnosis.md)
 - [The workload runner](workload-runner.md)
 

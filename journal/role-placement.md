@@ -45,6 +45,27 @@ Simulated: regions of 7, 7, 4, 4 and 4, on the reference set-up's links, with tw
 
 Replayed on the steal time of the last four runs, rule 3 drains all 15 machines that lost over 30% of their busy time, 14 of them for at least 67 of the 80 s. It also drains, for part of a run, those that had one bad second.
 
+## On real processes
+
+Frankfurt has 7 voters, and Singapore and Sydney 4. They share 32 virtual AMD EPYC cores with 1,500 banks that have their own connections, at 10,000 transfers/s, with emulated delays.
+Frankfurt's leader is replaced at 6 s. From 25 s on, f voters of each region, its leader among them, run for 50 of every 100 ms. `7b04e486` alternated with `d8254a16` and [G1](collector.md), three times. No run violated a promise.
+
+| p99 of a second, ms | before | after |
+| --- | --- | --- |
+| undisturbed: Frankfurt; Sydney | 230 to 300; 320 to 370 | 220 to 250; 315 to 340 |
+| the worst of the replacement: Frankfurt | 344, 294, 260 | 365, 351, 258 |
+| – Sydney | 397, 368, 351 | 452, 406, 346 |
+| the worst from 3 s after the slowdown: Frankfurt | 343, 317, 354 | **241, 245, 243** |
+| – Sydney | 460, 463, 486 | **338, 333, 336** |
+
+The slow voters drained 0.8 s after the slowdown began. Before, only Sydney's leader always did, after 6 s.
+
+**The replacement gained nothing here,** since its successor was healthy anyway. The early handover costs about 15 ms. But the second in which the epoch changes costs up to 130 ms in four of the six runs, before and after.
+In a run on four saturated cores, no replica loaded more than one class then. Discarded compiled code and the joiner's start are the suspects; that was not traced.
+
+**Sydney.** Its slow seconds in the seven runs are those in which the other regions were slow too. A new route needs six round trips for its handshakes, and uses TCP meanwhile, which explains the fallback messages that every replica counts.
+We expected that to queue the coordinator's chain. In the simulator, with those handshakes and 12,000 transfers/s in Frankfurt, a replacement cost Sydney 2 ms, because the old sender delivers until the new one is as fast. So no routes are opened in advance.
+
 ## What was rejected
 
 | option | why not |

@@ -60,11 +60,17 @@ final class BackupRoute {
         && scheduler.getMonotonicNanos() - source.startNanos() > POLICY.getRouteSetupNanos();
   }
 
-  /** Returns whether the link from {@code peer} may carry a second copy of the chain. */
+  /** Returns whether this replica and the link from {@code peer} can take a second copy. */
   boolean hasSpareCapacity(PublicKey peer) {
     return directory.isLocalPeer(peer)
-        || (!roundTrips.isCongested(peer)
-            && congestionBackoff.isRetryDue(scheduler.getMonotonicNanos()));
+        ? !isShortOfCpu()
+        : !roundTrips.isCongested(peer)
+            && congestionBackoff.isRetryDue(scheduler.getMonotonicNanos());
+  }
+
+  /** The batches then wait in this replica's own queue, which a second copy would lengthen. */
+  private boolean isShortOfCpu() {
+    return directory.getEventLoopLagNanos() > 0;
   }
 
   /** Makes {@code peer} the backup and returns true, unless its link lacks the capacity. */
@@ -84,6 +90,8 @@ final class BackupRoute {
     if (source != null && roundTrips.isCongested(source.peer())) {
       source = null;
       congestionBackoff.recordFailure(scheduler.getMonotonicNanos());
+    } else if (source != null && directory.isLocalPeer(source.peer()) && isShortOfCpu()) {
+      source = null;
     }
   }
 

@@ -45,6 +45,9 @@ public final class BatchExchange implements BatchFetcher, ChainListener {
   /** A large network has many routes, and updates them less often. */
   private static final int MAX_TICKS_PER_UPDATE = 4;
 
+  /** The open fetches of a replica that lags or is short of CPU. Votes queue behind the answers. */
+  private static final int MAX_SLOW_FETCH_COUNT = 4;
+
   private final ExchangeContext context;
   private final ChainStore chains;
   private final PeerDirectory directory;
@@ -100,6 +103,7 @@ public final class BatchExchange implements BatchFetcher, ChainListener {
             roundTrips,
             spreader,
             this::countOpenFetches,
+            this::hasFetchBudget,
             this::isLinkLimited,
             this::scheduleRepair,
             environment);
@@ -345,6 +349,12 @@ public final class BatchExchange implements BatchFetcher, ChainListener {
 
   private ChainFollower getFollower(int clusterId) {
     return followers.computeIfAbsent(clusterId, id -> new ChainFollower(id, context));
+  }
+
+  private boolean hasFetchBudget() {
+    return (!lag.isLagging() && directory.getEventLoopLagNanos() == 0)
+        || streamFollowers().filter(follower -> follower.getRepairer().isFetching()).count()
+            < MAX_SLOW_FETCH_COUNT;
   }
 
   private int countOpenFetches(PublicKey peer) {

@@ -6,6 +6,7 @@ import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.WideAreaPayloads;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.crypto.SigningContext;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.ToIntFunction;
@@ -14,6 +15,7 @@ import java.util.function.ToIntFunction;
  * What the followers of all chains share.
  *
  * @param countOpenFetches how many chains have an open fetch from a peer
+ * @param hasFetchBudget whether a remote chain may start a fetch
  * @param isLinkLimited whether a cluster's local relay reports a link without spare capacity
  * @param scheduleRepair has the followers that lack a batch updated, no sooner than the given time
  */
@@ -29,6 +31,7 @@ record ExchangeContext(
     RoundTripTable roundTrips,
     LocalSpreader spreader,
     ToIntFunction<PublicKey> countOpenFetches,
+    BooleanSupplier hasFetchBudget,
     IntPredicate isLinkLimited,
     LongConsumer scheduleRepair,
     Environment environment) {}

@@ -144,6 +144,10 @@ final class GapRepairer {
     return changed;
   }
 
+  boolean isFetching() {
+    return fetch != null;
+  }
+
   boolean isFetchingFrom(PublicKey peer) {
     return fetch != null && fetch.source.equals(peer);
   }
@@ -224,7 +228,7 @@ final class GapRepairer {
       lastFetchFailed = false;
       return;
     }
-    if (fetch == null) {
+    if (fetch == null && (roles.isOwnChain() || context.hasFetchBudget().getAsBoolean())) {
       long idleNanos = nowNanos - chain.getLastLink().getArrivalNanos();
       PublicKey source =
           claims.selectSource(

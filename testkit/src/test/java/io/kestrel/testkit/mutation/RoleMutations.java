@@ -2,8 +2,12 @@ package io.kestrel.testkit.mutation;
 
 import java.util.List;
 
-/** The injected bugs in the placement of leaders and routes. */
+/** The injected bugs in the placement of leaders and routes, and in the repair of slow voters. */
 final class RoleMutations {
+  private static final Detector SLOW_CATCH_UP =
+      Detector.create(
+          "simulator.RepairBudgetTest", "regionCommitsOnceItsQuorumNeedsASlowVoterThatCatchesUp");
+
   private RoleMutations() {}
 
   static List<Mutation> listMutations() {
@@ -49,7 +53,21 @@ final class RoleMutations {
             "backlog.recordSymptom(",
             "machine.recordSymptom(",
             createDetector("leaderWhoseExecutionIsBehindMovesOnlyItsClients"),
-            "changes of view"));
+            "changes of view"),
+        new Mutation(
+            "repair: a voter that is short of CPU receives two copies",
+            "core.exchange.BackupRoute",
+            "directory.getEventLoopLagNanos() > 0",
+            "false",
+            SLOW_CATCH_UP,
+            "receipt"),
+        new Mutation(
+            "repair: all chains are fetched at once",
+            "core.exchange.GapRepairer",
+            "context.hasFetchBudget().getAsBoolean()",
+            "true",
+            SLOW_CATCH_UP,
+            "longest queue"));
   }
 
   private static Detector createDetector(String methodName) {
