@@ -31,7 +31,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Ordering's view of execution](ordering-view.md)
 - [The execution stage](execution-stage.md)
 - [The API stage](api-stage.md)
-- [Acceptors: rules, argument and models](acceptors.md)
+- [Acceptors: rules, argument, models and measurements](acceptors.md)
 - [How batches cross between regions](wide-area-payloads.md)
 - [Hand-over and repair in the exchange](exchange-repair.md)
 - [Shortening the path of a cut](leader-to-leader.md)

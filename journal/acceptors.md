@@ -1,7 +1,7 @@
-# Acceptors: rules, argument and models
+# Acceptors: rules, argument, models and measurements
 
-Every region accepts cuts, so at 25 regions of 40 voters a replica verifies over 400 signatures per round. The remedy is to let a few regions, the
-*acceptors*, decide the order. This entry was written before the code, as its specification. It extends [the protocol](../docs/protocol.md) and
+While every region accepted cuts, a replica of 25 regions of 40 voters verified over 400 signatures per round. The remedy is to let a few regions, the
+*acceptors*, decide the order. The rules, the argument and the models were written before the code, as its specification. It extends [the protocol](../docs/protocol.md) and
 [the durability argument](../docs/durability.md), and uses their terms. The argument is model-written, and the searches are model-run.
 
 A(e) is the set of acceptors of network epoch e: a non-empty subset of its regions, by default all of them. A *majority of e* is ⌊|A(e)| / 2⌋ + 1 members of A(e).
@@ -200,62 +200,70 @@ Two choices stay. A header without imports is safe, since reads, duplicate marks
 Roles in command entries suffice, since no client counts regions. C4 could be left to the replica that receives the command, as a retirement's poll is,
 but one liar could then promote a region that lacks the history.
 
-## What the code must change
+## What was built
 
-`Topology` gets `acceptorIds`, in preference order, and the only definitions: `isAcceptor`, `getCoordinatorId`, `getMajoritySize`, `hasMajority(predicate)` and `findMajorityValue(function)`.
-The last three move from `MergeRules`, and range over the acceptors alone. Searching for `getMajoritySize` is not enough: the rows marked † compute a majority inline, and those marked ‡ start a count at 1 for the own region.
+`Topology` has `acceptorIds`, and the only definitions of the coordinator and of a majority. That step came first, with every region an acceptor, and changed no behaviour.
+[Acceptance by votes](acceptance-votes.md) was deleted before it, so what the rules and the models above say of votes no longer applies.
 
-| concern | class and method | becomes |
+| rules | code | tests |
 | --- | --- | --- |
-| commits | `CommitTracker.findMajorityHeight`, `CutMerge.isCommittedByHeaders` | Counts the acceptors of the cut's network epoch. |
-| | `AcceptanceCollector.findMajorityHeight`, `isAwaited` | Counts and verifies only acceptors' votes. `coversOnlyHeldTransfers` keeps all chains. |
-| | `AcceptanceGate.tryAccept`, `findNewestHeldCut`; `AcceptanceVoter` | No votes in a non-acceptor, by the network epoch of its tip. The limit of 12 clusters counts acceptors. |
-| | `BatchUrgency.countMissingAcceptances` †, used by `LocalSpreader` | Takes the size from the topology, not from the own imports, and skips non-acceptors. |
-| | `TermHistory.appendTerm` †, `CutExecutor.recordTermEnd` | `coversAcceptances` counts the acceptors of the ended term's network epoch; false if that is not the current one. Hole 9. |
-| imports | `ImportRules.verifyImports`, `listImportHashes`; `CutMerge.verifyHeader`; `ProposalValidator.verifyMergeFields`, `verifyComplaints` | O4 for a non-acceptor; O5 and O7 otherwise. |
-| | `ImportRules.findImportableHeight` | Its result stays importable, but imports fall to none at a demotion, so its comment no longer holds. |
-| | `MergePlanner.createPlan`; `BatchBuilder.findDueNanos`, `computeHeartbeatDelayNanos`, `isAcceptingCuts`; `LeaderMonitor.trackExpectations` | A non-acceptor's batch is due for its records, reads, heartbeat or a new network epoch. An acceptor imports cuts, the other acceptors at a change of term, and chains that no cut has covered for a heartbeat. |
-| terms | `MergeRules.computeFields`, `findMajorityRequest` ‡, `isJoinedByMajority` ‡ | Drops non-acceptors from `peers` first, and returns O4's constants in a non-acceptor. |
-| | `MergeRules.getCoordinatorId` | O2. Its callers follow. |
-| | `CoordinatorMonitor.hasMajority` ‡, `selectTerm`, `getPreferredId`, `sampleClusters`; `ComplaintTally`; `TermRequestAge` | Runs only in acceptors. The rotation's length and the preferred index come from `acceptorIds`. |
-| | `RoleMoves.moveCoordinator`, `PeerDirectory.isPreferredCoordinator`, `computeFactors` | Refuses a non-acceptor. The preferred region is the first acceptor. |
-| | `BatchUrgency.isInSteadyTerm`, `ExchangeTiming.findLiveCoordinator`, `BatchPublisher.getStandbyIntervalNanos`, `AcceptanceLags.recordAcceptances`, `LocalAgreement.findStatus` | Hole 11. A non-acceptor's header is always steady, and has no lag of acceptance. |
-| | `ExchangeTiming.getOwnImportAgeNanos` | A non-acceptor's empty imports are no sign of a broken link. |
-| availability | `WriteAvailability.isCutOff` ‡, `BatchBuilder.isIsolated` ‡ | Counts acceptors that import the own chain, or that advance. |
-| | `HealthMonitor.measureChainStalls` | The order needs the own chain, the coordinator's and a majority of the acceptors'. |
-| time, expiry | `CutExecutor.advanceNetworkTime`, `listExecutedTimesMillis`; `DayHistory.selectMajorityTime` † | Gets only the times of the acceptors of the cut's network epoch. The expiry of commands and reservations follows. |
-| | `ClockLeads.isImportedByMajority` † | Counts acceptors as importers. Every chain keeps its lead. |
-| | `MajorityClock.computeMaxTimeMillis`, `findImportedHeight`; `RegionClocks.listForeignChains` | Bounds only acceptors' clocks. `DeadlineGate` follows. |
-| | `ImportRules.importsCurrentDay`, from `BatchBuilder` and `ProposalValidator` | O8 replaces it. |
-| | `BackupCommand.estimateTimeMillis` | Uses the acceptors' times. |
-| durability | `StoredHistory.confirmDepartures`, `isDepartureSize` | Also covers the start of the newest network epoch, for D4. |
-| | `StateSync.onBatchExecuted`, `SnapshotSchedule.recordNewImports` | Hole 13. |
-| | `HistoryRules.raiseDroppedSizes`, `OtherRegionsPoll.pollPrefix` | **Unchanged:** every active region must hold a prefix before one drops it, so any can be promoted. |
-| disks | `HistoryHandover.countConfirmations` †, `listSuccessorIds`; `RemainingClusters.listClusterIds` | A retired region of either role waits for a majority of the acceptors of one later network epoch (D5, hole 12). A removed voter still asks its own region. |
-| | `HistoryHandover.streamPrefixWitnesses`, `DepartureCheck.pollFullRegions` | Hole 10. |
-| retirement | `LivenessCheck.findRetirementRefusal`, `startRetirementCheck`, `listRetiredIds`; `OperatorCommands.awaitRetirementCheck`, `awaitOrdering` | C3 on the command's resulting set, for both operations. Hole 8. |
-| | `RetirementPoll.confirmHistory` | Asks for a remaining acceptor. C4 and D4 use the same poll with a majority. |
-| | `RegionRules.retireRegion`, `isTopologyChangeDue`, `changeTopology` | C1 and C2. |
-| activation | `RulesActivation.applyOperation` † | Counts the reporting acceptors. `LivenessCheck.findActivationRefusal` still asks every live region. |
-| | `RegionRules.addRegion`, `activateCluster` | Keeps the pending region's role, and appends it to `acceptorIds` if it is an acceptor. |
-| divergence | `ReportTally.isConclusive` †, `DivergenceMonitor.listConfigurations` | A majority of the acceptors, and still at least two regions. Over all regions it could be unreachable after a tolerated loss. |
-| recovery | `OfflineExecution.executeAcceptedCuts`, `findAcceptedCut`; `PrefixProver`; `OldNetworkCheck` | No change: the commit rule follows, O4's cut is committed, and f + 1 voters of any region still prove entries. |
-| | `PrepareCommand`, `GenesisCommand`, `Ledger.applyRecovery` | The new genesis names its own acceptors. A network without a majority of its acceptors needs a recovery, however many other regions live. |
-| audit | `EntryReplayer.executeEntry`, `BackupVerifier.compareState` | The replay derives the roles from the commands, and the comparison includes them. |
-| clients | `Router`, `TopologyFollower`, `TrustedState`, the TypeScript client | No change: none counts regions. |
-| | `Administrator`, `StatusCommand`, `NetworkMonitor`, `Replica.getStatus`, `OperatorReads.describeCluster`, `OperatorClient`'s move of the coordinator | Shows each role, k, and whether the bound has renewed. D4. |
-| test kit | `DurabilityChecker.checkCut`, `checkPosition` †; `ReadBackChecker.checkMajority`; `Availability.evaluate` †; `OutageScenario`, `CombinedScenario`, `ChangeInjector`, `LastCopyFaults`; the timeline in `checker/` | Checks steps 1, 3 and 4 of the argument, and draws losses within D3. |
-| | `TimestampMerge`, `RoundMerge` | These baselines support only networks in which every region accepts. |
+| O1 to O3 | `Topology`, `MergeRules`, `CommitTracker`, `CutExecutor`, `TermHistory` | `AcceptorTest`, `TopologyTest`, `TermHistoryTest` (hole 9), and `DurabilityChecker` in every run |
+| O4, O5, O7 | `MergePlanner`, `ImportRules`, `CutDispatcher.isOmitted`, `AcceptorChains` (hole 11) | `AcceptorRuleTest`, `AcceptorTest` |
+| O8 | `DayGate` | `AcceptorTest`, `ClosedDayTest` |
+| C1, C2 | `RegionRules`, `AcceptorChange` | `AcceptorRulesTest`, `AcceptorChangeTest` |
+| C3, C4 | `LivenessCheck`, `AcceptorChangeGate`, `StoredSizePoll`; `AcceptorChangeCheck` at the replica that takes the command | `AcceptorRuleTest`, `AcceptorChangeTest` (holes 1, 2 and 8) |
+| D2, D4 | `LossBoundRenewal`, `ChangeAssessor`, `StatusCommand` | `AcceptorChangeTest`, `RegionCommandsTest` |
+| D5 | `HistoryHandover`, `RemainingClusters` (hole 12), `DepartureCheck` (hole 10) | `AcceptorChangeTest`, `ArchiveReleaseTest` |
+| D1, D3 | | the scenario `acceptors` of the campaign |
+
+`AcceptorMutations` has 15 injected bugs. Two survived at first. With the coordinator rotating through all regions, the test's network reached the expected coordinator by a change of term, so the test now forbids one.
+A single read of a removal's progress always says "waiting", because it only starts the flush, so that test now polls.
 
 ### Encoding
 
-- **`TopologyEntry` keeps its bytes:** the network epoch, all cluster IDs in their old order, additions and retirements. A change of roles alone writes one with two empty lists, so network epochs
-  stay consecutive for clients of 0.5.0. `TrustedState.applyTopologyChange` accepts that. No new kind of entry is needed.
-- **The role is in the command's entry,** as two new operation types of rules version 6: `set_acceptors`, and `add_region` with a role. The two old forms of `add_region` add an acceptor.
-  A bank's client decodes no command entry. An auditor decodes all, and so must be upgraded, as for any new operation.
-- **`Topology.encode` is the trap.** `TopologyEntry` and the snapshot's `NetworkEpoch` both call it. The entry must get its own pair of network epoch and cluster IDs,
-  or a decoded `Topology` would claim that all regions accept. `NetworkEpoch` adds `acceptorIds` in the snapshots of rules version 6; older ones mean all regions.
-  A pending change and a pending region's role are ledger state too.
-- **The genesis** gets a new format version with the list, used only if some region is no acceptor. Other networks keep their bytes and IDs. A client of 0.5.0 cannot read such a genesis;
-  a network that must serve one starts with all regions, and uses the command.
-- **Headers keep their format,** since O4's values fit it. `DirectoryPage` and the statements say nothing about roles. `status` reads them from a new call, or from new protobuf fields outside the signed bytes.
+- A topology entry keeps its bytes. It holds a `ClusterSet`, which has no roles, and a change of roles alone writes one with two empty lists. Clients count no regions.
+- The roles are in the commands `set_acceptors` and `add_non_acceptor_region`, and in the snapshots of rules version 6. A cluster's state has the role that it will have in the next topology.
+- The genesis has format version 4 only if some region is no acceptor, so other networks keep their IDs. Headers keep their format.
+
+### What went differently
+
+| plan | what was built, and why |
+| --- | --- |
+| Acceptors make a batch as soon as their day changes. | Every region marks its first batch of a day as a read barrier, which all order without waiting for a heartbeat. In the simulator, no transfer then takes a second at midnight. |
+| D4 by extending each voter's `stores_history`. | That flag ignores the archive, and a client would need sessions with every acceptor. Each voter of the client's own region polls the acceptors with `ConfirmStored` instead, only while a client asks, and f + 1 must agree. |
+| Every command of C1 waits for the renewal. | `set_acceptors` does, and `add_region` in a network with non-acceptors. A retirement alone still returns at once: after `--allow-incomplete-history` it may never renew, and its disks wait for the same confirmations. `status --wait` covers all three. |
+| The voters' wait for C4 does not count against the leader. | The command enters a voter's queue only after its poll. It is dropped at a change of leader, so voters that disagree about the poll cost one view per submission, not one after another. |
+| Hole 12: learn the later acceptors. | `GetTopology` replaces `ConfirmRetired`. The replica counts the newest topology that it knows. |
+| Hole 9: `coversAcceptances` is false for a term of an earlier network epoch. | Only from rules version 6, since it changes the bytes of snapshots. |
+| The exchange only needs to skip non-acceptors. | The wait for a proof by hash, of three to six intervals, is shorter than the detour through the coordinator, so it is 600 ms for their batches. The coordinator also took their gaps for stalls, and would have forwarded each batch to every region. |
+| Hole 14: the command shows each acceptor's clock lead. | Not built. The manual asks for three acceptors. |
+| The coordinator's voters divide the chains' certificates. | Not built. The longer interval of the non-acceptors leaves them 380 signatures per round instead of an estimated 700. |
+
+## Measurements
+
+Non-acceptors keep the interval of the whole network, so together they make about the same number of batches per second at any size. For the acceptors' interval, a non-acceptor counts as a quarter of a region.
+That weight is an estimate, and was not tuned on real machines.
+
+`AcceptorRoundCostTest` counts all signatures that a replica verifies, as a mean over the role's replicas, with five acceptors and 40 calls per second and region. It is simulated, and has no CPU costs.
+A relay verifies every certificate of its chains, so it is above the mean.
+
+| regions × voters | round | coordinator | other acceptors | non-acceptors |
+| --- | --- | --- | --- | --- |
+| 15 × 10, quorums of 7 | 20 ms | 67 | 33 | 32 |
+| 10 × 40, quorums of 27 | 22 ms | 231 | 117 | 118 |
+| 25 × 40 | 36 ms | 380 | 128 | 123 |
+
+The goal was 150 outside the coordinator. The count still rises slowly, through the certificate of every 16th height and the relays. 25 × 40 ran out of a heap of 12 GB, and finished with 30 GB. No larger network was measured.
+
+148 seeds of the scenario `acceptors` passed. Its ledgers are short, so its archives drop little.
+
+`kestrel bench workloads/faults/lost-acceptors.toml` ran on real processes: 28 replicas on two saturated cores of a shared machine, with a real disk and 14 transfers/s. It destroys two of five acceptors,
+the coordinator among them, and one of two other regions. No run lost a saved transfer. The latencies say nothing about dedicated machines.
+
+| run | longest stall of a surviving region | slowest receipt of the warm-up, before any fault | checker |
+| --- | --- | --- | --- |
+| five acceptors | 8.3 s | 14.2 s | P6 violated by that receipt, which was submitted in the first second |
+| control: all seven regions are acceptors | 7.3 s | 9.7 s | no violation |
+| five acceptors again | 7.7 s | 7.9 s | no violation |
+
+In all three, each region's slowest receipt of the warm-up belongs to the first two seconds, on cold JVMs. The control came near the limit but did not pass it, so it does not prove that load alone caused the violation. That one was in a non-acceptor, and was not traced.
