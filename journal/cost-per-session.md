@@ -89,10 +89,11 @@ The push interval tells a client how many sessions a voter has, so no frame chan
 | | before | dials and feeds | all four |
 | --- | --- | --- | --- |
 | 3,750 banks, 2,000 transfers/s | 5,560 (509) | 3,204 (404); with a profiler 4,034 and 3,212 | |
-| 2,000 banks, 1,000 transfers/s | 1,712 (151), 1,862 (149) | | 702 (133), 1,133 (223) |
+| 2,000 banks, 1,000 transfers/s | 1,712 (151), 1,862 (149) | | 702 (133), 1,133 (223), 882 (197) |
 
 The last column also has later work on admission, leaders and the collector. **A spike remains.** In the first row the joiner's start and the compilers filled all six cores, and the SDK's threads waited for them for two thirds of the time.
-Whether it remains on separate machines is not known. On virtual time, every transfer has its receipt within 380 ms whichever voter leaves (`ManySessionsTest`).
+The earlier SDK against the new replicas saved everything, with 2,995 (234) on busier cores. So its fetch may cost it more than the push did. Another such run reached 7,162 as the joiner started, 16 s before the epoch changed, with the SDK's threads 4 s late. That was not traced.
+Whether the spike remains on separate machines is not known. On virtual time, every transfer has its receipt within 380 ms whichever voter leaves (`ManySessionsTest`).
 
 ## One signature for a cut's statements
 
