@@ -35,6 +35,8 @@ final class AdmissionWindows {
   /** A request that waits in no queue is certified within this many batches, however slow. */
   private static final int EXCUSED_BATCH_COUNT = 5;
 
+  private static final int BATCH_SMOOTHING_COUNT = 8;
+
   /** A larger window makes batches slower too, so they excuse only this much. */
   private static final long MAX_EXCUSED_BATCH_NANOS = MILLISECONDS.toNanos(500);
 
@@ -43,6 +45,10 @@ final class AdmissionWindows {
   private final DelayWindow execution = new DelayWindow(EXECUTION_BOUNDS);
   private final Map<Request, Ticket> uncertifiedTickets = new HashMap<>();
   private long certifiedHeight;
+  private long certifiedNanos;
+
+  /** The moving average of the time between batches. */
+  private long batchNanos;
 
   /** Moving sums, whose ratio converts the execution window's bytes into cost. */
   private double recentCost = 1;
@@ -114,18 +120,21 @@ final class AdmissionWindows {
   }
 
   void recordCertified(long height, Payload payload, long nowNanos) {
+    long maxExcusedNanos = MAX_EXCUSED_BATCH_NANOS + state.getWriteStatus().extraDelayNanos();
+    long gapNanos = Math.min((nowNanos - certifiedNanos) / Math.max(1, height - certifiedHeight), maxExcusedNanos);
+    batchNanos += (gapNanos - batchNanos) / BATCH_SMOOTHING_COUNT;
     certifiedHeight = height;
-    long extraNanos = state.getWriteStatus().extraDelayNanos();
+    certifiedNanos = nowNanos;
+    long excusedNanos = Math.min(EXCUSED_BATCH_COUNT * batchNanos, maxExcusedNanos);
     for (MarkedRequest marked : payload.requests()) {
       Ticket ticket =
           uncertifiedTickets.isEmpty() ? null : uncertifiedTickets.remove(marked.request());
       if (ticket != null && ticket.certificationSlot != null) {
         ticket.certificationNanos = nowNanos - ticket.certificationSlot.getStartNanos();
         long batchCount = Math.max(1, height - ticket.admittedHeight);
-        long batchNanos = ticket.certificationNanos / batchCount;
         certification.completeSlot(
             ticket.certificationSlot,
-            Math.min(EXCUSED_BATCH_COUNT * batchNanos, MAX_EXCUSED_BATCH_NANOS + extraNanos),
+            excusedNanos,
             /* mayBeStall= */ batchCount <= EXCUSED_BATCH_COUNT,
             nowNanos);
         ticket.bank.uncertifiedCost -= ticket.cost;

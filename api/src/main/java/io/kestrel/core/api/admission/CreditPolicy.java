@@ -1,5 +1,6 @@
 package io.kestrel.core.api.admission;
 
+import io.kestrel.protocol.transfer.RequestCost;
 import io.kestrel.protocol.api.Share;
 import java.util.List;
 
@@ -13,6 +14,9 @@ final class CreditPolicy implements SharePolicy {
   private static final double GROWTH_GAIN = 0.5;
 
   private static final double MAX_GROWTH_WITH_FULL_QUEUE = 1.125;
+
+  /** Banks hear of an increase late, and would then all use a share that has kept growing. */
+  private static final int MAX_UNUSED_FACTOR = 3;
 
   @Override
   public long computeShare(long share, Load load) {
@@ -29,12 +33,14 @@ final class CreditPolicy implements SharePolicy {
     }
     long missingCost = load.targetQueuedCost() + load.freeCost();
     long usedCost = 1;
+    long maxOpenCost = RequestCost.SIGNATURE_COST;
     for (BankFlow bank : load.banks()) {
       missingCost -= bank.queuedCost;
+      maxOpenCost = Math.max(maxOpenCost, bank.getOpenCost() / bank.key.shareCount());
       usedCost += Math.min(bank.getOpenCost(), bank.key.shareCount() * share);
     }
     double growth = Math.min(GROWTH_GAIN * missingCost / usedCost, 1);
-    return Math.clamp((long) Math.ceil((1 + growth) * share), 1, MAX_SHARE);
+    return Math.clamp((long) Math.ceil((1 + growth) * share), 1, Math.max(share, MAX_UNUSED_FACTOR * maxOpenCost));
   }
 
   @Override

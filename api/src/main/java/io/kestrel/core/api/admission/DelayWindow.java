@@ -24,8 +24,14 @@ final class DelayWindow {
   /** A request that does not complete leaves the window after this many of the longest targets. */
   private static final int TIMEOUT_TARGET_COUNT = 3;
 
-  // A delay is independent of the load if this fraction of the work keeps this fraction of it.
-  private static final double PROBE_COST_FRACTION = 0.6;
+  /** After a late sample the limit moves with this time constant, since one batch is noisy. */
+  private static final double SMOOTHING_NANOS = 3e8;
+
+  /** Without a late sample for this long, the limit rises at once. */
+  private static final long CONGESTION_MEMORY_NANOS = 1_000_000_000;
+
+  // A delay is independent of the load if this fraction of the limit keeps this fraction of it.
+  private static final double PROBE_COST_FRACTION = 0.5;
   private static final double PROBE_DELAY_FRACTION = 0.9;
 
   /** The target exceeds a delay that is independent of the load by this factor. */
@@ -78,6 +84,7 @@ final class DelayWindow {
   private long targetNanos;
   private long baseTargetNanos;
   private long lastResizeNanos;
+  private long congestionEndNanos = Long.MIN_VALUE;
 
   /** When the current run of late samples began; {@link Long#MAX_VALUE} outside of one. */
   private long lateSinceNanos = Long.MAX_VALUE;
@@ -169,18 +176,21 @@ final class DelayWindow {
     Sample median = samples.get((samples.size() - 1) / 2);
     samples.clear();
     long deliveredCost = completedCost - median.slot().completedCostAtStart;
+    double gain = Math.min((nowNanos - lastResizeNanos) / SMOOTHING_NANOS, 1);
     updateTarget(median, deliveredCost, isFull, nowNanos);
     double factor = Math.min((double) targetNanos / median.delayNanos(), MAX_GROWTH_FACTOR);
     long measuredLimit =
         Math.min(bounds.minLimit() + (long) (factor * deliveredCost), bounds.maxLimit());
     if (factor >= 1) {
-      limit = Math.max(limit, measuredLimit);
+      limit += (long) ((nowNanos < congestionEndNanos ? gain : 1) * Math.max(0, measuredLimit - limit));
       lateSinceNanos = Long.MAX_VALUE;
       probe = null;
     } else if (median.mayBeStall() && median.slot().startNanos < lateSinceNanos) {
       lateSinceNanos = Math.min(lateSinceNanos, nowNanos);
     } else {
-      limit = measuredLimit;
+      // The first reduction also discards the part of the limit that the load has not used.
+      limit += (long) ((nowNanos < congestionEndNanos ? gain : 1) * (measuredLimit - limit));
+      congestionEndNanos = nowNanos + CONGESTION_MEMORY_NANOS;
       if (probe == null) {
         probe = new Probe(deliveredCost, median.delayNanos());
       }
@@ -190,9 +200,10 @@ final class DelayWindow {
   private void updateTarget(Sample sample, long deliveredCost, boolean isFull, long nowNanos) {
     long tolerableNanos = (long) (BASE_DELAY_FACTOR * sample.delayNanos());
     if (probe != null
-        && deliveredCost <= PROBE_COST_FRACTION * probe.deliveredCost()
+        && Math.max(limit, deliveredCost) <= PROBE_COST_FRACTION * probe.deliveredCost()
         && sample.delayNanos() >= PROBE_DELAY_FRACTION * probe.delayNanos()) {
       baseTargetNanos = tolerableNanos;
+      congestionEndNanos = Long.MIN_VALUE;
     } else {
       double decay = isFull ? StrictMath.exp((lastResizeNanos - nowNanos) / BASE_DECAY_NANOS) : 1;
       baseTargetNanos = Math.min((long) (decay * baseTargetNanos), tolerableNanos);

@@ -198,8 +198,7 @@ final class SentRequest {
     boolean isQueued =
         lastAttempt.isOpen()
             && nowNanos - lastSendNanos < MAX_ADMISSION_WAIT_NANOS
-            && lastLink.hasShare()
-            && selector.isOverloaded();
+            && mayBeQueued(lastLink);
     boolean isDue = (nowNanos - nextSendNanos >= 0 && !isQueued) || !lastLink.isResponsive();
     if (rejection != null || !isDue || !session.isWritable()) {
       return;
@@ -233,6 +232,11 @@ final class SentRequest {
         && attempts.stream().filter(Attempt::isOpen).count() < weakQuorumSize;
   }
 
+  /** In an overload the voters' queues differ, so a late receipt shows no fault. */
+  private boolean mayBeQueued(ReplicaLink link) {
+    return link.hasShare() && session.getSelector().isOverloaded();
+  }
+
   private void chargeShare(ReplicaLink link) {
     releaseShare();
     chargedLink = link;
@@ -241,7 +245,7 @@ final class SentRequest {
 
   /** Reports that a request which was signed clearly later has its outcome. */
   void onOvertaken() {
-    if (sendCount == 1 && attempts.get(0).isOpen()) {
+    if (sendCount == 1 && attempts.get(0).isOpen() && !mayBeQueued(attempts.get(0).getLink())) {
       attempts.get(0).getLink().onOvertaken();
     }
   }
