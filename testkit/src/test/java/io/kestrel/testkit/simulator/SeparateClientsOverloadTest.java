@@ -21,6 +21,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A step of load beyond a region's signature checks, from banks with their own connections. */
 class SeparateClientsOverloadTest {
   private static final int SIGNATURES_PER_SECOND = 1_000;
+
+  /** Two of the four voters verify each signature, and reach nine tenths of their speed. */
+  private static final int VOTER_SIGNATURES_PER_SECOND = SIGNATURES_PER_SECOND * 10 / 18;
+
   private static final int NORMAL_RATE = SIGNATURES_PER_SECOND / 2;
   private static final int BANK_COUNT = 100;
 
@@ -70,7 +74,7 @@ class SeparateClientsOverloadTest {
     requireNonNull(scenario.simulation.findLeader(0)).kill();
 
     assertThat(scenario.runLoad(3 * SIGNATURES_PER_SECOND, PERIOD_SECONDS))
-        .isGreaterThanOrEqualTo(MIN_GOODPUT);
+        .as("the goodput of the three remaining verifiers").isGreaterThanOrEqualTo(MIN_GOODPUT * 3 / 4);
     assertRecovery();
   }
 
@@ -118,7 +122,8 @@ class SeparateClientsOverloadTest {
   @ValueSource(strings = {"killed leader", "paused region"})
   void stallBelowTheCapacityCausesNoRefusal(String stall) {
     startNetwork(OverloadScenario.UNBATCHED);
-    int rate = SIGNATURES_PER_SECOND * 8 / 10;
+    int remainingVoterCount = stall.equals("killed leader") ? 3 : 4;
+    int rate = SIGNATURES_PER_SECOND * remainingVoterCount / 4 * 8 / 10;
     scenario.runLoad(rate, 1);
 
     if (stall.equals("killed leader")) {
@@ -165,7 +170,7 @@ class SeparateClientsOverloadTest {
   }
 
   private void startNetwork(ClientSettings settings) {
-    scenario.start(settings, SIGNATURES_PER_SECOND);
+    scenario.start(settings, VOTER_SIGNATURES_PER_SECOND);
     scenario.runLoad(NORMAL_RATE, 2);
   }
 

@@ -2,6 +2,7 @@ package io.kestrel.core.api.admission;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.kestrel.core.stage.OrderingToApi.WriteStatus;
 import io.kestrel.core.api.call.ExecutedState;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
@@ -120,7 +121,7 @@ final class AdmissionWindows {
   }
 
   void recordCertified(long height, Payload payload, long nowNanos) {
-    long maxExcusedNanos = MAX_EXCUSED_BATCH_NANOS + state.getWriteStatus().extraDelayNanos();
+    long maxExcusedNanos = MAX_EXCUSED_BATCH_NANOS + getDiskDelayNanos();
     long gapNanos = Math.min((nowNanos - certifiedNanos) / Math.max(1, height - certifiedHeight), maxExcusedNanos);
     batchNanos += (gapNanos - batchNanos) / BATCH_SMOOTHING_COUNT;
     certifiedHeight = height;
@@ -141,6 +142,12 @@ final class AdmissionWindows {
         ticket.certificationSlot = null;
       }
     }
+  }
+
+  /** While CPU is short, the extra delay may be the windows' own effect, and excuses nothing. */
+  private long getDiskDelayNanos() {
+    WriteStatus status = state.getWriteStatus();
+    return status.batchIntervalNanos() > status.baseIntervalNanos() ? 0 : status.extraDelayNanos();
   }
 
   /** Ends an admitted ticket. Only one that was certified here and has executed is a sample. */
