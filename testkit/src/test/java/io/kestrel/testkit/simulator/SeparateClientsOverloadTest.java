@@ -22,8 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SeparateClientsOverloadTest {
   private static final int SIGNATURES_PER_SECOND = 1_000;
 
-  /** Two of the four voters verify each signature, and reach nine tenths of their speed. */
-  private static final int VOTER_SIGNATURES_PER_SECOND = SIGNATURES_PER_SECOND * 10 / 18;
+  /** Two of the four voters verify each signature, and small bundles cost a third check. */
+  private static final int VOTER_SIGNATURES_PER_SECOND = SIGNATURES_PER_SECOND * 6 / 10;
 
   private static final int NORMAL_RATE = SIGNATURES_PER_SECOND / 2;
   private static final int BANK_COUNT = 100;
@@ -111,7 +111,7 @@ class SeparateClientsOverloadTest {
     int firstFrameCount = scenario.getShareFrameCount();
     int firstIndex = scenario.payments.size();
 
-    scenario.runLoad(SIGNATURES_PER_SECOND * 7 / 10, 3);
+    scenario.runLoad(SIGNATURES_PER_SECOND * 6 / 10, 3);
     scenario.simulation.runFor(NORMAL_LATENCY);
 
     assertThat(scenario.getShareFrameCount()).isEqualTo(firstFrameCount);

@@ -3,6 +3,8 @@ package io.kestrel.core.api.admission;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.kestrel.protocol.transfer.RequestCost;
+import org.jspecify.annotations.Nullable;
 import io.kestrel.core.api.call.CallException;
 import io.kestrel.core.api.call.ExecutedState;
 import io.kestrel.core.api.call.Failures;
@@ -39,13 +41,16 @@ public final class AdmissionGate {
   /** The queue that the share aims at. It covers the time in which clients react. */
   private static final double TARGET_QUEUE_SECONDS = 0.1;
 
+  /** A queue this far beyond twice the target gets a share without waiting for the next update. */
+  private static final long MIN_URGENT_QUEUE_COST = 128 * RequestCost.SIGNATURE_COST;
+
   /** The share ends once no bank has been near it, and nothing has waited, for this long. */
   private static final long SHARE_RETENTION_NANOS = MILLISECONDS.toNanos(500);
 
   private static final long LASTING_OVERLOAD_NANOS = MILLISECONDS.toNanos(2_000);
 
   /** Longer than a change of leader, and than the burst that precedes the first share. */
-  private static final long QUEUE_TIMEOUT_NANOS = MILLISECONDS.toNanos(2_000);
+  private static final long QUEUE_TIMEOUT_NANOS = MILLISECONDS.toNanos(3_000);
 
   /** A bank with fewer waiting requests harms no other, whatever its share. */
   private static final int MIN_EXCESS_REQUEST_COUNT = 4;
@@ -75,6 +80,7 @@ public final class AdmissionGate {
   private long shareStartNanos;
   private long lastUpdateNanos;
   private long lastNeededNanos;
+  private boolean isOldestNext;
   private boolean isUpdateScheduled;
   private boolean isDequeueScheduled;
 
@@ -162,6 +168,9 @@ public final class AdmissionGate {
     } else {
       queue.addTicket(ticket);
       scheduleUpdate();
+      if (share == 0 && queue.getCost() > MIN_URGENT_QUEUE_COST + 2 * computeTargetQueuedCost()) {
+        updateShare();
+      }
     }
     return ticket;
   }
@@ -217,9 +226,27 @@ public final class AdmissionGate {
     Ticket next;
     while (queue.getSize() > 0
         && (windows.hasTimelyCapacity() || state.getWriteStatus().refusal() != null)
-        && (next = queue.removeNextTicket(this::hasCapacityFor)) != null) {
+        && (next = removeNextTicket()) != null) {
       admitTicket(next, nowNanos);
     }
+  }
+
+  /**
+   * What banks have signed before they knew their share cannot be refused, and a large bank's part
+   * would take many turns. So every second turn goes to the oldest of those requests.
+   */
+  private @Nullable Ticket removeNextTicket() {
+    Ticket oldest = queue.findOldestTicket();
+    isOldestNext = !isOldestNext;
+    return isOldestNext
+            && share > 0
+            && oldest != null
+            && oldest.arrivalNanos - shareStartNanos < ShareAnnouncer.REACTION_NANOS
+            && !oldest.bank.isIgnoringShare
+            && hasCapacityFor(oldest.bank)
+            && queue.removeTicket(oldest)
+        ? oldest
+        : queue.removeNextTicket(this::hasCapacityFor);
   }
 
   private void scheduleDequeue() {
@@ -263,10 +290,14 @@ public final class AdmissionGate {
     }
   }
 
+  private long computeTargetQueuedCost() {
+    return (long) Math.ceil(TARGET_QUEUE_SECONDS * windows.estimateCostPerSecond());
+  }
+
   private void updateShare() {
     long nowNanos = scheduler.getMonotonicNanos();
     double costPerSecond = windows.estimateCostPerSecond();
-    long targetQueuedCost = (long) Math.ceil(TARGET_QUEUE_SECONDS * costPerSecond);
+    long targetQueuedCost = computeTargetQueuedCost();
     if (share == 0 && queue.getCost() <= targetQueuedCost) {
       return;
     }

@@ -41,6 +41,9 @@ final class AdmissionWindows {
   /** A larger window makes batches slower too, so they excuse only this much. */
   private static final long MAX_EXCUSED_BATCH_NANOS = MILLISECONDS.toNanos(500);
 
+  /** A window of this size is too small to cause a shortage of CPU. */
+  private static final long MAX_STARVED_LIMIT = 512 * RequestCost.SIGNATURE_COST;
+
   private final ExecutedState state;
   private final DelayWindow certification = new DelayWindow(CERTIFICATION_BOUNDS);
   private final DelayWindow execution = new DelayWindow(EXECUTION_BOUNDS);
@@ -121,7 +124,7 @@ final class AdmissionWindows {
   }
 
   void recordCertified(long height, Payload payload, long nowNanos) {
-    long maxExcusedNanos = MAX_EXCUSED_BATCH_NANOS + getDiskDelayNanos();
+    long maxExcusedNanos = computeMaxExcusedNanos();
     long gapNanos = Math.min((nowNanos - certifiedNanos) / Math.max(1, height - certifiedHeight), maxExcusedNanos);
     batchNanos += (gapNanos - batchNanos) / BATCH_SMOOTHING_COUNT;
     certifiedHeight = height;
@@ -144,10 +147,13 @@ final class AdmissionWindows {
     }
   }
 
-  /** While CPU is short, the extra delay may be the windows' own effect, and excuses nothing. */
-  private long getDiskDelayNanos() {
+  /** While CPU is short, slow batches may be the effect of a large window. */
+  private long computeMaxExcusedNanos() {
     WriteStatus status = state.getWriteStatus();
-    return status.batchIntervalNanos() > status.baseIntervalNanos() ? 0 : status.extraDelayNanos();
+    boolean isShortOfCpu = status.batchIntervalNanos() > 2 * status.baseIntervalNanos();
+    return isShortOfCpu && certification.getLimit() > MAX_STARVED_LIMIT
+        ? MAX_EXCUSED_BATCH_NANOS / 2
+        : MAX_EXCUSED_BATCH_NANOS + status.extraDelayNanos();
   }
 
   /** Ends an admitted ticket. Only one that was certified here and has executed is a sample. */

@@ -22,7 +22,7 @@ final class ShareAnnouncer {
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** A client that follows its share has received it after this time. */
-  private static final long REACTION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  static final long REACTION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final class Announcement {
     final long firstNanos;

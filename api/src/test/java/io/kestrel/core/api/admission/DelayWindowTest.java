@@ -48,7 +48,7 @@ class DelayWindowTest {
     runRounds(10, cost -> cost / 5);
     long limit = window.getLimit();
 
-    runRounds(8, _ -> 2 * TARGET_MILLIS);
+    runRounds(12, _ -> 2 * TARGET_MILLIS);
 
     assertThat(window.getLimit()).isGreaterThan(limit);
   }

@@ -49,8 +49,8 @@ final class SentRequest {
   /** A replica's pool drops a request after this time without an answer, as in an outage. */
   private static final long POOL_RETENTION_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** An overloaded voter admits a request within 2 s, or fails it. A resend would only wait too. */
-  private static final long MAX_ADMISSION_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2_500);
+  /** An overloaded voter admits a request within 3 s, or fails it. A resend would only wait too. */
+  private static final long MAX_ADMISSION_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(3_500);
 
   private final Scheduler scheduler;
   private final StatisticsCollector statistics;
