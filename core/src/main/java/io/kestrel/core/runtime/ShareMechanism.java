@@ -2,13 +2,14 @@ package io.kestrel.core.runtime;
 
 /** How an overloaded replica expresses each bank's share. journal/admission.md compares them. */
 public enum ShareMechanism {
-  /** A limit on the cost of a bank's open requests. The default. */
+  /** A limit on the cost of a bank's open requests. Every server uses it. */
   CREDITS,
 
   /**
    * A limit on the cost that a bank sends per second. A bank's throughput then does not depend on
-   * the latency of its receipts. It is off because banks keep sending while the region stalls,
-   * which lengthens the queues. Turn it on only to repeat the comparison.
+   * the latency of its receipts. It is off, and has no setting, because banks keep sending while
+   * the region slows down, and outcomes then take over 5 s. The simulator turns it on to repeat the
+   * comparison.
    */
   RATES
 }

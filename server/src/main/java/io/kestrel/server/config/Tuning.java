@@ -20,7 +20,6 @@ public record Tuning(
     long leaderTimeoutNanos,
     long orderingTimeoutNanos,
     long backfillBytesPerSecond,
-    ShareMechanism shareMechanism,
     WideAreaPayloads wideAreaPayloads,
     int verificationThreadCount,
     int stageThreadCount) {
@@ -46,7 +45,6 @@ public record Tuning(
           "leader_timeout_ms",
           "ordering_timeout_ms",
           "backfill_bytes_per_s",
-          "share_mechanism",
           "wide_area_payloads",
           "verification_threads",
           "stage_threads");
@@ -80,10 +78,6 @@ public record Tuning(
                     defaults.backfillBytesPerSecond(),
                     rate ->
                         rate.getLong(MIN_BACKFILL_BYTES_PER_SECOND, MAX_BACKFILL_BYTES_PER_SECOND)),
-            table
-                .getChild("share_mechanism")
-                .readOrDefault(
-                    defaults.shareMechanism(), value -> value.getEnum(ShareMechanism.class)),
             table
                 .getChild("wide_area_payloads")
                 .readOrDefault(
@@ -133,7 +127,7 @@ public record Tuning(
         leaderTimeoutNanos,
         orderingTimeoutNanos,
         backfillBytesPerSecond,
-        shareMechanism,
+        ShareMechanism.CREDITS,
         wideAreaPayloads);
   }
 }

@@ -3,8 +3,6 @@ package io.kestrel.core.api.admission;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.kestrel.protocol.transfer.RequestCost;
-import org.jspecify.annotations.Nullable;
 import io.kestrel.core.api.call.CallException;
 import io.kestrel.core.api.call.ExecutedState;
 import io.kestrel.core.api.call.Failures;
@@ -17,10 +15,12 @@ import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.runtime.Scheduler;
 import io.kestrel.protocol.transfer.Request;
+import io.kestrel.protocol.transfer.RequestCost;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits the requests of this replica's clients to ordering, before any signature is checked.
@@ -55,7 +55,7 @@ public final class AdmissionGate {
   /** A bank with fewer waiting requests harms no other, whatever its share. */
   private static final int MIN_EXCESS_REQUEST_COUNT = 4;
 
-  /** More than a transport reads from a session before it pauses. */
+  /** More than a transport reads before a pause, or a client resends when it leaves a voter. */
   private static final int MIN_REFUSED_REQUEST_COUNT = 32;
 
   /** A pause lasts until half of the bank's queue has left, and at most this long. */
@@ -121,7 +121,9 @@ public final class AdmissionGate {
       announcer.announceOnSubmit(session.outbox, share, isNearShare, nowNanos);
     }
     if (bank == null
-        || !exceedsShare(bank)
+        || bank.queuedTickets.size()
+            < (acceptsShare ? MIN_REFUSED_REQUEST_COUNT : MIN_EXCESS_REQUEST_COUNT)
+        || getUsage(bank) <= 2
         || (acceptsShare && !announcer.hasHadTimeToReact(session.outbox, nowNanos))) {
       return;
     }
@@ -149,10 +151,6 @@ public final class AdmissionGate {
 
   private boolean isNearShare(BankFlow bank) {
     return getUsage(bank) >= 0.5;
-  }
-
-  private boolean exceedsShare(BankFlow bank) {
-    return bank.queuedTickets.size() >= MIN_EXCESS_REQUEST_COUNT && getUsage(bank) > 2;
   }
 
   /** Admits or queues a request. The caller must pass the result to {@link #closeTicket}. */

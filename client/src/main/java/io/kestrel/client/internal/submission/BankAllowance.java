@@ -71,7 +71,7 @@ final class BankAllowance {
       return null;
     }
     ReplicaLink bestLink = usualLink;
-    double bestRoom = getUsage(usualLink).computeRoom(nowNanos);
+    double bestRoom = computeRoom(usualLink, nowNanos);
     double totalRoom = bestRoom;
     int voterCount = session.getConfiguration().getWeakQuorumSize();
     for (int index = 1; index < voterCount && bestRoom < Double.POSITIVE_INFINITY; index++) {
@@ -79,7 +79,7 @@ final class BankAllowance {
       if (link == null || link.equals(usualLink)) {
         break;
       }
-      double room = getUsage(link).computeRoom(nowNanos);
+      double room = computeRoom(link, nowNanos);
       totalRoom += room;
       if (room > bestRoom) {
         bestLink = link;
@@ -107,6 +107,11 @@ final class BankAllowance {
     }
     return new Grant(
         bestLink, (int) Math.min(Math.max(transferCount, MIN_GRANTED_TRANSFER_COUNT), maxCount));
+  }
+
+  /** See {@link VoterUsage#computeRoom}. */
+  double computeRoom(ReplicaLink link, long nowNanos) {
+    return getUsage(link).computeRoom(nowNanos);
   }
 
   private boolean hasRampRoom(long nowNanos) {

@@ -208,12 +208,30 @@ final class SentRequest {
     if (link != null && link.equals(lastLink)) {
       link = selector.selectForWrite(spreadIndex, sendCount + 1);
     }
+    if (link != null && selector.isOverloaded()) {
+      link = selectUntriedVoter(link, nowNanos);
+    }
     if (link != null
         && (isLeavingFailedVoter(lastAttempt)
             || nowNanos - lastSendNanos >= POOL_RETENTION_NANOS
             || session.getRetryBudget().tryAcquire(CallKind.REQUEST))) {
       sendTo(link);
     }
+  }
+
+  /** Returns the one with the most room among {@code nextLink} and the f voters after it. */
+  private ReplicaLink selectUntriedVoter(ReplicaLink nextLink, long nowNanos) {
+    ReplicaLink bestLink = nextLink;
+    for (int offset = 1; offset < session.getConfiguration().getWeakQuorumSize(); offset++) {
+      ReplicaLink link =
+          session.getSelector().selectForWrite(bank.getSpreadIndex(), sendCount + offset);
+      if (link != null
+          && attempts.stream().noneMatch(attempt -> attempt.getLink().equals(link))
+          && allowance.computeRoom(link, nowNanos) > allowance.computeRoom(bestLink, nowNanos)) {
+        bestLink = link;
+      }
+    }
+    return bestLink;
   }
 
   /**
