@@ -27,7 +27,8 @@ final class ShareComparison {
     scenario.simulation.setShareMechanism(ShareMechanism.valueOf(arguments[0]));
     scenario.setIgnoringBanks(index -> variant.equals("ignoring") && index % 2 == 1);
     scenario.start(
-        variant.equals("batched") ? ClientSettings.DEFAULT : OverloadScenario.UNBATCHED, /* signaturesPerSecond= */ capacity / 2);
+        variant.equals("batched") ? ClientSettings.DEFAULT : OverloadScenario.UNBATCHED,
+        /* signaturesPerSecond= */ capacity / 2);
     scenario.runLoad(capacity / 2, 3);
 
     List<Long> goodputs = new ArrayList<>();

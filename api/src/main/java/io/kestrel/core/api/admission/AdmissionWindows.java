@@ -2,8 +2,8 @@ package io.kestrel.core.api.admission;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.kestrel.core.stage.OrderingToApi.WriteStatus;
 import io.kestrel.core.api.call.ExecutedState;
+import io.kestrel.core.stage.OrderingToApi.WriteStatus;
 import io.kestrel.protocol.batch.MarkedRequest;
 import io.kestrel.protocol.batch.Payload;
 import io.kestrel.protocol.transfer.Request;
@@ -125,7 +125,9 @@ final class AdmissionWindows {
 
   void recordCertified(long height, Payload payload, long nowNanos) {
     long maxExcusedNanos = computeMaxExcusedNanos();
-    long gapNanos = Math.min((nowNanos - certifiedNanos) / Math.max(1, height - certifiedHeight), maxExcusedNanos);
+    long gapNanos =
+        Math.min(
+            (nowNanos - certifiedNanos) / Math.max(1, height - certifiedHeight), maxExcusedNanos);
     batchNanos += (gapNanos - batchNanos) / BATCH_SMOOTHING_COUNT;
     certifiedHeight = height;
     certifiedNanos = nowNanos;

@@ -1,7 +1,7 @@
 package io.kestrel.core.api.admission;
 
-import io.kestrel.protocol.transfer.RequestCost;
 import io.kestrel.protocol.api.Share;
+import io.kestrel.protocol.transfer.RequestCost;
 import java.util.List;
 
 /**
@@ -40,7 +40,10 @@ final class CreditPolicy implements SharePolicy {
       usedCost += Math.min(bank.getOpenCost(), bank.key.shareCount() * share);
     }
     double growth = Math.min(GROWTH_GAIN * missingCost / usedCost, 1);
-    return Math.clamp((long) Math.ceil((1 + growth) * share), 1, Math.max(share, MAX_UNUSED_FACTOR * maxOpenCost));
+    return Math.clamp(
+        (long) Math.ceil((1 + growth) * share),
+        1,
+        Math.max(share, MAX_UNUSED_FACTOR * maxOpenCost));
   }
 
   @Override

@@ -37,7 +37,7 @@ final class DelayWindow {
   /** The target exceeds a delay that is independent of the load by this factor. */
   private static final double BASE_DELAY_FACTOR = 1.5;
 
-  /** While the window is full, such a target decays with this time constant. */
+  /** While a full window reaches it, such a target decays with this time constant. */
   private static final double BASE_DECAY_NANOS = 5e9;
 
   /**
@@ -182,7 +182,8 @@ final class DelayWindow {
     long measuredLimit =
         Math.min(bounds.minLimit() + (long) (factor * deliveredCost), bounds.maxLimit());
     if (factor >= 1) {
-      limit += (long) ((nowNanos < congestionEndNanos ? gain : 1) * Math.max(0, measuredLimit - limit));
+      limit +=
+          (long) ((nowNanos < congestionEndNanos ? gain : 1) * Math.max(0, measuredLimit - limit));
       lateSinceNanos = Long.MAX_VALUE;
       probe = null;
     } else if (median.mayBeStall() && median.slot().startNanos < lateSinceNanos) {
@@ -205,7 +206,8 @@ final class DelayWindow {
       baseTargetNanos = tolerableNanos;
       congestionEndNanos = Long.MIN_VALUE;
     } else {
-      double decay = isFull ? StrictMath.exp((lastResizeNanos - nowNanos) / BASE_DECAY_NANOS) : 1;
+      boolean hasQueue = isFull && sample.delayNanos() >= PROBE_DELAY_FRACTION * baseTargetNanos;
+      double decay = hasQueue ? StrictMath.exp((lastResizeNanos - nowNanos) / BASE_DECAY_NANOS) : 1;
       baseTargetNanos = Math.min((long) (decay * baseTargetNanos), tolerableNanos);
     }
     lastResizeNanos = nowNanos;

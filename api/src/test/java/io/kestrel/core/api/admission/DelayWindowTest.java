@@ -50,7 +50,18 @@ class DelayWindowTest {
 
     runRounds(12, _ -> 2 * TARGET_MILLIS);
 
-    assertThat(window.getLimit()).isGreaterThan(limit);
+    assertThat(window.getLimit()).isGreaterThan(10 * limit);
+  }
+
+  @Test
+  void targetReturnsOnceThatDelayIsAQueue() {
+    runRounds(10, cost -> cost / 5);
+    runRounds(5, _ -> 2 * TARGET_MILLIS);
+    assertThat(window.getTargetNanos()).isGreaterThan(MILLISECONDS.toNanos(2 * TARGET_MILLIS));
+
+    runRounds(30, cost -> cost / 5);
+
+    assertThat(window.getTargetNanos()).isEqualTo(MILLISECONDS.toNanos(TARGET_MILLIS));
   }
 
   @Test
