@@ -38,7 +38,7 @@ The old path, a binding and then the execution, remains for everything uncertain
 an early date; an answer to a payment that is no reservation; an answer by a `TxId` that another bank used before the directory's last change; and a return whose identifiers two banks have used, or that names neither a position nor the agents as its payment did.
 No key leads from a reservation to a failed answer, so that one binds its agent afterwards, before the reply.
 
-**Cost.** After an agent has moved, and both banks have paid the same identifiers, a return to the new bank cancels its own `RtrId` for the old bank's payment. A first return by UETR now searches all banks, within the region.
+**Cost.** After an agent has moved, and both banks have paid the same identifiers, a return to the new bank cancels its own `RtrId` for the old bank's payment. A return by UETR now searches all banks within the region, as one by `TxId` did, and so is pending while that region still indexes other banks' IDs.
 
 ## Tests
 
