@@ -148,6 +148,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Separate machines](separate-machines.md)
 - [The peak of 0.4.0 on separate machines](reference-runs-0.4.0.md)
 - [The main job with three stages](main-job-with-stages.md)
+- [The main job with verification on all voters](main-job-on-all-voters.md)
 - [The figures of release 0.1.0](figures-0.1.0.md)
 - [Runs on lossy links, and what they cost on one machine](lossy-link-runs.md)
 - [From 38 replicas to 1,000](many-replicas.md)
