@@ -221,8 +221,12 @@ public record RegionStatus(
 
     /** Names the worst path. Parity and TCP hide the loss, at a cost in bandwidth and latency. */
     private String describeDatagramLoss() {
-      return Stream.ofNullable(details)
-          .flatMap(report -> report.path("datagram_loss_ratios").propertyStream())
+      if (details == null) {
+        return "";
+      }
+      return details
+          .path("datagram_loss_ratios")
+          .propertyStream()
           .map(path -> Map.entry(path.getKey(), path.getValue().asDouble(0)))
           .filter(path -> path.getValue() >= MIN_REPORTED_LOSS_RATIO)
           .max(Map.Entry.comparingByValue())
