@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kestrel.consensus.AgreementEngines;
 import io.kestrel.core.compact.CompactProposal;
+import io.kestrel.core.membership.RotationMessage;
 import io.kestrel.core.pool.RequestBundle;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.store.PositionRange;
@@ -15,8 +16,10 @@ import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.codec.DecodeException;
+import io.kestrel.protocol.command.Observation;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
+import io.kestrel.protocol.crypto.Signature;
 import io.kestrel.protocol.transfer.Action;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.testkit.fixture.ByteMutator;
@@ -178,6 +181,7 @@ class PeerMessageFuzzTest {
     simulation.runFor(Duration.ofSeconds(4));
     submitLargeRequests();
     liars.forEach(this::requestBulkData);
+    liars.forEach(this::sendRotationMessages);
     IntStream.range(0, 3).forEach(simulation.getOperator()::addMember);
     simulation.runUntil(
         "the joins",
@@ -223,6 +227,26 @@ class PeerMessageFuzzTest {
       for (SyncRequest request : requests) {
         addMutatedCopies(Topic.BULK_SYNC, new SyncFrame(1, request).toBytes())
             .forEach(message -> liar.send(peer, Topic.BULK_SYNC, message));
+      }
+    }
+  }
+
+  /** Without a rotation policy, a voter sends none of these. */
+  private void sendRotationMessages(ScriptedLiar liar) {
+    for (SimulatedReplica replica : simulation.getReplicas()) {
+      PublicKey peer = replica.getMember().identityKey();
+      var observation =
+          new RotationMessage.SignedObservation(
+              new Observation(
+                  replica.getClusterId(), 0, 0, 0, Observation.Kind.VOTER_UNREACHABLE, peer),
+              Signature.decode(new ByteReader(new byte[64])));
+      for (RotationMessage message :
+          List.of(
+              new RotationMessage.ProgressQuery(),
+              new RotationMessage.Progress(1),
+              new RotationMessage.Observations(List.of(observation)))) {
+        addMutatedCopies(Topic.ROTATION, message.toBytes())
+            .forEach(bytes -> liar.send(peer, Topic.ROTATION, bytes));
       }
     }
   }

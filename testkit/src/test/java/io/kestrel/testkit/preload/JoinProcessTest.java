@@ -134,7 +134,8 @@ class JoinProcessTest {
     // The responses add proofs to the blocks, and the files add nodes and indexes.
     assertThat(awaitFetchedBytes(learner)).isLessThan(missingBytes + historyBytes / 10);
 
-    assertThat(operators.awaitDiskRelease(leavingVoter.getPlan())).endsWith("wipe its disk.");
+    assertThat(operators.awaitDiskRelease(leavingVoter.getPlan()))
+        .contains("wipe its disk. Then run");
     leavingVoter.start();
     operators.awaitRelease(leavingVoter.getPlan());
   }
