@@ -7,11 +7,16 @@ import io.kestrel.client.ClientSettings;
 import io.kestrel.client.ClientStatistics;
 import io.kestrel.core.runtime.Environment;
 import io.kestrel.core.runtime.ShareMechanism;
+import io.kestrel.core.runtime.Workers;
 import io.kestrel.core.store.ReplicaStorage;
 import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.server.ServerHooks;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -163,6 +168,57 @@ class SeparateClientsOverloadTest {
 
     assertThat(scenario.countPayments(payment -> !payment.isSaved)).isZero();
     assertThat(scenario.findMaxLatency(firstSteadyIndex)).isLessThan(Duration.ofSeconds(1));
+  }
+
+  /**
+   * From some time on, two checks in a row exceed the target delay, although the verifiers are
+   * mostly idle.
+   */
+  @Test
+  void lateVerifiersAreNoOverload() {
+    List<LateVerification> hooks = new ArrayList<>();
+    scenario.start(
+        OverloadScenario.UNBATCHED,
+        () -> {
+          hooks.add(new LateVerification());
+          return hooks.getLast();
+        });
+    scenario.runLoad(3 * SIGNATURES_PER_SECOND, 3);
+
+    hooks.forEach(hook -> hook.delay = Duration.ofMillis(110));
+    scenario.runLoad(3 * SIGNATURES_PER_SECOND, 4);
+    int firstSteadyIndex = scenario.payments.size();
+    scenario.runLoad(3 * SIGNATURES_PER_SECOND, 2);
+    scenario.simulation.runFor(MAX_OUTCOME_DELAY);
+
+    assertThat(scenario.countPayments(payment -> !payment.isSaved)).isZero();
+    assertThat(scenario.findMaxLatency(firstSteadyIndex)).isLessThan(Duration.ofSeconds(1));
+  }
+
+  private static final class LateVerification implements ServerHooks {
+    Duration delay = Duration.ZERO;
+
+    @Override
+    public Environment decorateEnvironment(Environment environment, ReplicaStorage storage) {
+      Workers workers =
+          new Workers() {
+            @Override
+            public <T> void submit(Pool pool, Supplier<T> task, Consumer<T> onResult) {
+              environment
+                  .scheduler()
+                  .schedule(
+                      pool == Pool.VERIFICATION ? delay.toNanos() : 0,
+                      () -> environment.workers().submit(pool, task, onResult));
+            }
+          };
+      return new Environment(
+          environment.scheduler(),
+          workers,
+          environment.network(),
+          environment.random(),
+          environment.signatureScheme(),
+          environment.diagnostics());
+    }
   }
 
   private static final class SlowAgreement implements ServerHooks {

@@ -201,7 +201,7 @@ public final class AdmissionGate {
 
   /** Ends a batch or a cut, whose completions make one measurement. */
   public void finishCompletions() {
-    windows.resizeLimits(queue.getSize() > 0, scheduler.getMonotonicNanos());
+    windows.resizeLimits(/* isFull= */ share > 0, scheduler.getMonotonicNanos());
     admitQueuedTickets();
   }
 

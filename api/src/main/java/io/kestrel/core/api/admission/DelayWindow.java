@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * follows whatever the bottleneck is. Three kinds of delay do not reduce it: one below the target,
  * since the load may not have used the window; one that a stall may explain, unless it recurs; and
  * one that a smaller window did not shorten, which is no queue of these requests.
+ *
+ * <p>The limit also keeps room for the rate that was served before the window filled, up to three
+ * target delays. So a slow machine alone throttles nobody.
  */
 final class DelayWindow {
   private static final int MAX_GROWTH_FACTOR = 4;
@@ -39,6 +42,12 @@ final class DelayWindow {
 
   /** While a full window reaches it, such a target decays with this time constant. */
   private static final double BASE_DECAY_NANOS = 5e9;
+
+  // The time constants of the served rate, while it is measured and while it decays.
+  private static final double RATE_SMOOTHING_NANOS = 1e9;
+  private static final double RATE_DECAY_NANOS = 1e10;
+
+  private static final int MAX_RETAINED_TARGET_COUNT = 3;
 
   /**
    * The constants of one window.
@@ -84,6 +93,8 @@ final class DelayWindow {
   private long targetNanos;
   private long baseTargetNanos;
   private long lastResizeNanos;
+  private long lastCompletedCost;
+  private double servedCostPerNano;
   private long congestionEndNanos = Long.MIN_VALUE;
 
   /** When the current run of late samples began; {@link Long#MAX_VALUE} outside of one. */
@@ -177,10 +188,13 @@ final class DelayWindow {
     samples.clear();
     long deliveredCost = completedCost - median.slot().completedCostAtStart;
     double gain = Math.min((nowNanos - lastResizeNanos) / SMOOTHING_NANOS, 1);
+    double maxRetainedNanos = (double) MAX_RETAINED_TARGET_COUNT * bounds.minTargetNanos();
+    double retainedNanos = Math.min(BASE_DELAY_FACTOR * median.delayNanos(), maxRetainedNanos);
+    updateServedRate(isFull, retainedNanos == maxRetainedNanos, nowNanos);
     updateTarget(median, deliveredCost, isFull, nowNanos);
     double factor = Math.min((double) targetNanos / median.delayNanos(), MAX_GROWTH_FACTOR);
-    long measuredLimit =
-        Math.min(bounds.minLimit() + (long) (factor * deliveredCost), bounds.maxLimit());
+    double neededCost = Math.max(factor * deliveredCost, servedCostPerNano * retainedNanos);
+    long measuredLimit = Math.min(bounds.minLimit() + (long) neededCost, bounds.maxLimit());
     if (factor >= 1) {
       limit +=
           (long) ((nowNanos < congestionEndNanos ? gain : 1) * Math.max(0, measuredLimit - limit));
@@ -196,6 +210,18 @@ final class DelayWindow {
         probe = new Probe(deliveredCost, median.delayNanos());
       }
     }
+  }
+
+  /** A rate that the region can no longer serve drives the delay up, and then decays. */
+  private void updateServedRate(boolean isFull, boolean isDelayHigh, long nowNanos) {
+    double elapsedNanos = (double) (nowNanos - lastResizeNanos);
+    if (!isFull) {
+      servedCostPerNano *= StrictMath.exp(-elapsedNanos / RATE_SMOOTHING_NANOS);
+      servedCostPerNano += (completedCost - lastCompletedCost) / RATE_SMOOTHING_NANOS;
+    } else if (isDelayHigh) {
+      servedCostPerNano *= StrictMath.exp(-elapsedNanos / RATE_DECAY_NANOS);
+    }
+    lastCompletedCost = completedCost;
   }
 
   private void updateTarget(Sample sample, long deliveredCost, boolean isFull, long nowNanos) {
