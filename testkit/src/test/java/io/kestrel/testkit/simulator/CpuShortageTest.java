@@ -94,8 +94,10 @@ class CpuShortageTest {
 
   @Test
   void hungLeaderIsReplacedBeforeTheCommitTimeoutWhileThreadsWaitUpTo600MillisForACore() {
+    // One seed's time has a standard deviation of 270 ms.
+    int seedCount = 30;
     Duration total = Duration.ZERO;
-    for (long seed = 1; seed <= 3; seed++) {
+    for (long seed = 1; seed <= seedCount; seed++) {
       hangStarvedLeader(seed, Duration.ofMillis(600));
       long viewChangeCount = simulation.getLog().getCount("view_changed");
 
@@ -107,7 +109,7 @@ class CpuShortageTest {
                   MINUTE));
     }
 
-    assertThat(total.dividedBy(3)).isLessThan(Duration.ofMillis(2_700));
+    assertThat(total.dividedBy(seedCount)).isLessThan(Duration.ofMillis(2_700));
   }
 
   @Test
