@@ -53,6 +53,9 @@ public final class ReplicaSelector {
   private final List<ReplicaLink> links = new ArrayList<>();
 
   private int faultTolerance;
+  private @Nullable ReplicaLink overdueLink;
+  private long overdueEndNanos;
+  private long newestPromptSignedNanos = Long.MIN_VALUE;
   private long referenceLatencyNanos;
   private long extraDelayNanos;
 
@@ -119,7 +122,35 @@ public final class ReplicaSelector {
   /** Returns the voter for the given attempt of a write, or null if none accepts writes. */
   public @Nullable ReplicaLink selectForWrite(int spreadIndex, int attemptIndex) {
     replacePreferredVoters(link -> isWritable(link) && !link.isPenalized() && !link.isDraining());
-    return select(ReplicaSelector::isWritable, spreadIndex, attemptIndex);
+    ReplicaLink link = select(ReplicaSelector::isWritable, spreadIndex, attemptIndex);
+    return attemptIndex == 0 && link != null && isOverdue(link)
+        ? select(ReplicaSelector::isWritable, spreadIndex, 1)
+        : link;
+  }
+
+  /**
+   * Notes that a request has timed out at {@code link}. New requests then go to the next voter for
+   * one timeout, which adds no load and shows whether the whole cluster is slow.
+   */
+  public void recordTimeout(ReplicaLink link) {
+    overdueLink = link;
+    overdueEndNanos = scheduler.getMonotonicNanos() + getFailoverNanos();
+  }
+
+  private boolean isOverdue(ReplicaLink link) {
+    return link.equals(overdueLink)
+        && overdueEndNanos - scheduler.getMonotonicNanos() > 0
+        && !isOverloaded();
+  }
+
+  /** Notes the receipt of a request that needed no second attempt. */
+  public void recordPromptReceipt(long signedNanos) {
+    newestPromptSignedNanos = Math.max(newestPromptSignedNanos, signedNanos);
+  }
+
+  /** Returns whether a request that was signed after {@code signedNanos} needed one attempt. */
+  public boolean hasPromptReceiptSince(long signedNanos) {
+    return newestPromptSignedNanos > signedNanos;
   }
 
   /**

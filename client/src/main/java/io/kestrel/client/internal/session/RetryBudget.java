@@ -44,8 +44,8 @@ public final class RetryBudget {
     return isAvailable;
   }
 
-  /** Returns the tokens of retries that got an answer which the first attempt had not. */
-  void refundRetries(CallKind kind, int retryCount) {
+  /** Returns the tokens of retries that proved necessary. */
+  public void refundRetries(CallKind kind, int retryCount) {
     tokenCount += retryCount * kind.tokenCount;
   }
 }

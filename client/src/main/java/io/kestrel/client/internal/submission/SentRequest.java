@@ -77,6 +77,9 @@ final class SentRequest {
 
   private boolean isFinished;
 
+  /** Whether the latest attempt was a resend that used the {@code RetryBudget}. */
+  private boolean hasBudgetedResend;
+
   /** The voter whose share the request uses; null after its expiry or its end. */
   private @Nullable ReplicaLink chargedLink;
 
@@ -211,11 +214,33 @@ final class SentRequest {
     if (link != null && selector.isOverloaded()) {
       link = selectUntriedVoter(link, nowNanos);
     }
-    if (link != null
-        && (isLeavingFailedVoter(lastAttempt)
-            || nowNanos - lastSendNanos >= POOL_RETENTION_NANOS
-            || session.getRetryBudget().tryAcquire(CallKind.REQUEST))) {
+    if (link == null) {
+      return;
+    }
+    boolean isExempt =
+        isLeavingFailedVoter(lastAttempt) || nowNanos - lastSendNanos >= POOL_RETENTION_NANOS;
+    if (isExempt || session.getRetryBudget().tryAcquire(CallKind.REQUEST)) {
+      hasBudgetedResend = !isExempt;
+      if (hasBudgetedResend && sendCount == 1 && lastAttempt.isOpen()) {
+        selector.recordTimeout(lastLink);
+      }
       sendTo(link);
+    }
+  }
+
+  /**
+   * A voter that drops a request can answer as soon as the resend is ordered, and so avoid a
+   * penalty. That resend was needed if it and a later request both took no unusual time.
+   */
+  private void recordCompletion() {
+    ReplicaSelector selector = session.getSelector();
+    if (sendCount == 1) {
+      selector.recordPromptReceipt(signedNanos);
+    } else if (hasBudgetedResend
+        && scheduler.getMonotonicNanos() - nextSendNanos < 0
+        && selector.hasPromptReceiptSince(signedNanos)
+        && !selector.isOverloaded()) {
+      session.getRetryBudget().refundRetries(CallKind.REQUEST, 1);
     }
   }
 
@@ -438,6 +463,7 @@ final class SentRequest {
       if (isComplete()) {
         closeAnswered();
         closeOthers(attempts);
+        recordCompletion();
         markFinished();
       }
     }
