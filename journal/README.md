@@ -706,6 +706,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A change of leader moved a pinned relay](bugs/pin-lost-with-leader.md)
 - [A replica among 1,000 did not start with 20,000 open files](bugs/clients-take-peers-files.md)
 - [Withholding voters stopped receipts for seconds](bugs/withholding-source-blocks-repair.md)
+- [A voter that drops requests uses up the resends](bugs/dropped-requests-use-up-resends.md)
 - [`--unchanged` was implied for an edited file](bugs/unchanged-implied-for-edited-file.md)
 - [`audit --json` printed totals from 2⁵³ on as JSON numbers](bugs/audit-total-not-string.md)
 - [`audit` passed a segment with a wrong Merkle node, or without its trailer](bugs/audit-ignores-stored-nodes.md)
