@@ -119,6 +119,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Paying only what a pacs.008 orders](pacs008-terms.md)
 - [ISO 20022 at the gateway and in files](iso20022.md)
 - [A reservation, an answer and a return in one commit each](one-commit-follow-ups.md)
+- [The mailbox and the inbox](mailbox.md)
 - [The gateway's HTTP server](gateway-http-server.md)
 - [No waiting call blocks another at the gateway](gateway-waiting-calls.md)
 - [Keys in an HSM](hsm-keys.md)
