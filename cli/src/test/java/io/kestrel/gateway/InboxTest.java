@@ -376,6 +376,21 @@ class InboxTest {
   }
 
   @Test
+  void bothBanksLearnOfAnExpiry() throws IOException, InterruptedException {
+    assertThat(
+            payer
+                .sendPost(
+                    "/v1/iso20022?reserve_for_ms=6000",
+                    createMessage(createTransaction(2, "unanswered")))
+                .status())
+        .isEqualTo(202);
+
+    assertThat(listFields(awaitItems(2), "kind")).containsExactly("reservation", "status");
+    assertThat(listFields(readItems(), "is_credit")).containsOnly("false");
+    awaitDelivery(1, "status with bank 2, 1.00 EUR, RJCT AB03, no credit, message none");
+  }
+
+  @Test
   void unlistedAccountGetsItsMessageAfterThePayment() throws IOException, InterruptedException {
     String transaction =
         createTransaction(2, "unlisted")
@@ -450,6 +465,19 @@ class InboxTest {
         // A reader that starts after the reservation fetches it.
         startPosition = credit.getPosition();
       }
+    }
+    try (RegionConnection connection = openConnection(5);
+        Messenger messenger = new Messenger(openBank(connection, 5));
+        Inbox inbox =
+            new Inbox(
+                openBank(connection, 5),
+                messenger,
+                DecryptionKeys.createForProfile(network.getProfileFile(5)),
+                _ -> {
+                  throw new ArithmeticException();
+                })) {
+      assertThat(inbox.readPage(startPosition, 0, 1, TIMEOUT).items().getFirst().messageState())
+          .isEqualTo(InboxItem.MessageState.UNMATCHED);
     }
     assertThat(postPayments(transaction).status()).isEqualTo(200);
     awaitDelivery(5, "to accept");

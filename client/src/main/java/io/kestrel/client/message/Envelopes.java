@@ -10,7 +10,6 @@ import io.kestrel.protocol.api.MessageAddress;
 import io.kestrel.protocol.api.SealedMessage;
 import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
-import io.kestrel.protocol.codec.DecodeException;
 import io.kestrel.protocol.codec.Encodable;
 import io.kestrel.protocol.crypto.Domain;
 import io.kestrel.protocol.crypto.Hash;
@@ -22,7 +21,6 @@ import io.kestrel.protocol.directory.EncryptionKey;
 import io.kestrel.protocol.genesis.Genesis;
 import org.bouncycastle.crypto.AsymmetricCipherKeyPair;
 import org.bouncycastle.crypto.InvalidCipherTextException;
-import org.bouncycastle.crypto.RuntimeCryptoException;
 import org.bouncycastle.crypto.hpke.HPKE;
 import org.bouncycastle.crypto.hpke.HPKEContextWithEncapsulation;
 import org.jspecify.annotations.Nullable;
@@ -138,11 +136,8 @@ final class Envelopes {
                       Signature.decode(plaintext))
           ? new OpenedMessage(content, sentMillis, key.revoked())
           : null;
-    } catch (DecodeException
-        | InvalidCipherTextException
-        | IllegalStateException
-        | RuntimeCryptoException exception) {
-      // IllegalStateException reports an encapsulated key of low order.
+    } catch (InvalidCipherTextException | RuntimeException exception) {
+      // The library reports short input and keys of low order with several unchecked exceptions.
       return null;
     }
   }

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 
 /** Finds, opens and checks the messages of inbox items. One thread uses it at a time. */
 final class MessageMatcher {
+  private static final System.Logger LOGGER = System.getLogger(MessageMatcher.class.getName());
   private static final int MAX_MATCH_COUNT = 65_536;
   private static final int MAX_OPEN_FETCH_COUNT = 8;
 
@@ -128,7 +129,7 @@ final class MessageMatcher {
             .toList();
     return opened.stream()
         .map(item::withMessage)
-        .filter(contentCheck)
+        .filter(this::passesContentCheck)
         .findFirst()
         .orElseGet(
             () ->
@@ -136,6 +137,19 @@ final class MessageMatcher {
                     opened.isEmpty()
                         ? InboxItem.MessageState.UNREADABLE
                         : InboxItem.MessageState.UNMATCHED));
+  }
+
+  /** Another bank chooses the content, so an exception marks its item and stops no other. */
+  private boolean passesContentCheck(InboxItem item) {
+    try {
+      return contentCheck.test(item);
+    } catch (RuntimeException exception) {
+      LOGGER.log(
+          System.Logger.Level.WARNING,
+          "the check of the message at position=%d threw %s"
+              .formatted(item.getPosition(), exception.getClass().getName()));
+      return false;
+    }
   }
 
   private static Hash hashContent(byte[] content) {
