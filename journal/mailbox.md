@@ -50,7 +50,7 @@ These are single runs that include the JVMs' warm-up. The goals, 15,000 messages
 
 The cores were the limit. By extrapolation, 15,000/s in one region need 2.6 cores for the mailbox and its database, and 6 for two regions with forwarding. A row takes 4.2 to 4.6 KB with its indexes, since a page holds two.
 
-| on the embedded database, 40,000 transactions of 3 KB | time | the command's CPU |
+| on H2, the first embedded database: 40,000 transactions of 3 KB | time | the command's CPU |
 | --- | --- | --- |
 | `transfer submit --file` | 57 s | 45 s |
 | `inbox read --json` | 27 s; 2,460/s in its second half | 38 s |
@@ -61,6 +61,9 @@ Each item costs an X25519 agreement, an Ed25519 verification and a validating pa
 
 - The first forwards ran in the gRPC context of the sender's call, which cancelled them when that call ended. Every functional test passed, because the scan repeated them a second later.
   The benchmark showed it: the recipient found 315 of 24,000 messages, and afterwards all.
+- The first embedded database was H2 2.5.252, with `CHECKPOINT SYNC` after each write. `InboxTest` once lost a confirmed message when it killed that mailbox.
+  A loop that writes, deletes and then halts the JVM, with H2's `RETENTION_TIME` at 100 ms so that the file's space is reused, lost 2 of 432 confirmed messages.
+  The first guess was H2's background writer, but without it (`WRITE_DELAY=0`) the loop lost 4 of 1,104. The cause within H2 was not found. SQLite in WAL mode replaced it, and lost none of 960 in 80 halts.
 - A call of the inbox without items ended only at an empty read of the feed, which a bank that keeps paying never has. It now ends at the first ledger size that it has seen.
 - The pool's timeout of 2 s also applied to the first connection, so a mailbox did not start on a busy machine.
 - A new call changed the draws of `ApiFieldFuzzTest`, which then met a failed last return in an answer of `FindSettlement`. The original's payer needs that entry for the returned total, so the test now permits it in that call alone.

@@ -90,7 +90,7 @@
         <exclude>org.apache.commons:*</exclude>
         <exclude>commons-*:*</exclude>
         <exclude>org.eclipse.jetty:*</exclude>
-        <exclude>com.h2database:*</exclude>
+        <exclude>org.xerial:*</exclude>
         <exclude>com.zaxxer:*</exclude>
         <exclude>org.postgresql:*</exclude>
       </excludes>
@@ -99,7 +99,7 @@
       <!-- The databases, which only "kestrel mailbox" and the sandbox have on their class path. -->
       <outputDirectory>lib/mailbox</outputDirectory>
       <includes>
-        <include>com.h2database:*</include>
+        <include>org.xerial:*</include>
         <include>com.zaxxer:*</include>
         <include>org.postgresql:*</include>
       </includes>

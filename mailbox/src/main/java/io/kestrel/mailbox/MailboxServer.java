@@ -204,10 +204,7 @@ public final class MailboxServer implements AutoCloseable {
     };
   }
 
-  /**
-   * Lets the open calls finish. It interrupts no thread, since that would close the embedded
-   * database's file.
-   */
+  /** Lets the open calls finish. */
   @Override
   public void close() {
     isClosed = true;

@@ -10,6 +10,7 @@ import io.kestrel.protocol.codec.ByteReader;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.crypto.Sha256;
 import io.kestrel.protocol.file.PrivateFiles;
+import io.kestrel.support.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,9 +88,12 @@ final class MessageStore implements AutoCloseable {
     HikariConfig configuration = new HikariConfig();
 
     configuration.setJdbcUrl(
-        "jdbc:h2:"
-            + directory.toAbsolutePath().resolve("messages")
-            + ";MODE=PostgreSQL;DB_CLOSE_ON_EXIT=FALSE");
+        "jdbc:sqlite:" + directory.toAbsolutePath().resolve("messages.db").toUri());
+    configuration.addDataSourceProperty("journal_mode", "WAL");
+    configuration.addDataSourceProperty("synchronous", "FULL");
+    // A transaction that began with a read could not wait for the lock of its first write.
+    configuration.addDataSourceProperty("transaction_mode", "IMMEDIATE");
+    configuration.addDataSourceProperty("busy_timeout", Long.toString(CONNECTION_TIMEOUT_MILLIS));
     return new MessageStore(configuration, /* isEmbedded= */ true);
   }
 
@@ -117,13 +121,7 @@ final class MessageStore implements AutoCloseable {
         statement.execute("SELECT pg_advisory_xact_lock(" + SCHEMA_LOCK_ID + ")");
       }
       try (ResultSet tables =
-          connection
-              .getMetaData()
-              .getTables(
-                  null,
-                  connection.getSchema(),
-                  isEmbedded ? "MAILBOX_USAGE" : "mailbox_usage",
-                  null)) {
+          connection.getMetaData().getTables(null, connection.getSchema(), "mailbox_usage", null)) {
         if (tables.next()) {
           return;
         }
@@ -144,10 +142,8 @@ final class MessageStore implements AutoCloseable {
       statement.execute(
           "CREATE INDEX IF NOT EXISTS mailbox_ages ON mailbox_messages (recipient, stored_millis)");
       statement.execute(
-          "CREATE INDEX IF NOT EXISTS mailbox_notices ON mailbox_messages "
-              + (isEmbedded
-                  ? "(recipient, is_pending, stored_millis)"
-                  : "(recipient, stored_millis) WHERE is_pending"));
+          "CREATE INDEX IF NOT EXISTS mailbox_notices ON mailbox_messages (recipient,"
+              + " stored_millis) WHERE is_pending");
       statement.execute(
           "CREATE TABLE mailbox_usage (epoch_day BIGINT, sender INT, used_bytes BIGINT NOT NULL,"
               + " PRIMARY KEY (epoch_day, sender))");
@@ -175,7 +171,7 @@ final class MessageStore implements AutoCloseable {
                   connection,
                   "SELECT address_hash FROM mailbox_messages WHERE address_hash = ANY(?) AND slot ="
                       + " 0",
-                  result -> result.getObject(1, UUID.class),
+                  result -> UUID.fromString(result.getString(1)),
                   createArray(rows.stream().map(Row::addressHash))));
       if (!usedAddresses.isEmpty()) {
         runUpdate(
@@ -207,9 +203,6 @@ final class MessageStore implements AutoCloseable {
         insert.executeBatch();
       }
       connection.commit();
-      if (isEmbedded) {
-        runUpdate(connection, "CHECKPOINT SYNC");
-      }
     }
   }
 
@@ -255,7 +248,7 @@ final class MessageStore implements AutoCloseable {
                   + " stored_millis < ? LIMIT ?",
               result ->
                   new Row(
-                      result.getObject(1, UUID.class),
+                      UUID.fromString(result.getString(1)),
                       result.getLong(2),
                       SealedMessage.getDefaultInstance()),
               bankIds.toArray(Integer[]::new),
@@ -334,9 +327,9 @@ final class MessageStore implements AutoCloseable {
   }
 
   private static Row readRow(ResultSet result) throws SQLException {
-    UUID key = result.getObject(5, UUID.class);
+    UUID key = UUID.fromString(result.getString(5));
     return new Row(
-        result.getObject(1, UUID.class),
+        UUID.fromString(result.getString(1)),
         result.getLong(2),
         SealedMessage.newBuilder()
             .setAddress(
@@ -354,10 +347,10 @@ final class MessageStore implements AutoCloseable {
     T readRow(ResultSet result) throws SQLException;
   }
 
-  private static <T> List<T> runQuery(
+  private <T> List<T> runQuery(
       Connection connection, String sql, RowReader<T> reader, Object... parameters)
       throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+    try (PreparedStatement statement = connection.prepareStatement(translateSql(sql))) {
       setParameters(statement, parameters);
       try (ResultSet result = statement.executeQuery()) {
         List<T> values = new ArrayList<>();
@@ -369,18 +362,25 @@ final class MessageStore implements AutoCloseable {
     }
   }
 
-  private static void runUpdate(Connection connection, String sql, Object... parameters)
+  private void runUpdate(Connection connection, String sql, Object... parameters)
       throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+    try (PreparedStatement statement = connection.prepareStatement(translateSql(sql))) {
       setParameters(statement, parameters);
       statement.execute();
     }
   }
 
-  private static void setParameters(PreparedStatement statement, Object... parameters)
+  /** SQLite has no arrays, and gets them as JSON. */
+  private String translateSql(String sql) {
+    return isEmbedded ? sql.replace("= ANY(?)", "IN (SELECT value FROM json_each(?))") : sql;
+  }
+
+  private void setParameters(PreparedStatement statement, Object... parameters)
       throws SQLException {
     for (int index = 0; index < parameters.length; index++) {
-      if (parameters[index] instanceof UUID[] values) {
+      if (isEmbedded && parameters[index] instanceof Object[] values) {
+        statement.setString(index + 1, Json.format(values));
+      } else if (parameters[index] instanceof UUID[] values) {
         statement.setArray(index + 1, statement.getConnection().createArrayOf("uuid", values));
       } else {
         statement.setObject(index + 1, parameters[index]);
