@@ -50,7 +50,7 @@ These are 12 seeds of one minute each, simulated:
 | overdue only if three batches left it out, or none is in progress | 3 | 57 to 144 | 37 to 499 | 12 to 575 |
 | and an unattested bundle is kept for 5 s instead of 1 s | 0 | 54 to 83 | 8 to 29 | 12 to 100 |
 
-We had guessed that the fetches came from proofs that arrived after their batch. A count showed that 70% were of bundles that the voter had held and dropped.
+We had guessed that the fetches came from proofs that arrived after their batch. A count showed that the voter had held every one of those bundles, and had dropped 86% unattested.
 The mean wait was also wrong in principle: a leader that is always slow raises it, and is then never late.
 
 ## Measurements
@@ -74,4 +74,4 @@ Each transfer had its own signature, and each rate lasted 5 s. The versions alte
 | agreement, ms | 16 | 8 |
 
 **The limit.** A check costs 64 µs here, with its look-up and hand-off; Ed25519 alone takes 28 to 37. Each voter verifies 5/13 of the requests, so two cores could verify 81,000 a second if they did nothing else. The other threads take about 20 µs per transfer at the mean rate, which leaves about 45,000.
-Four cores would carry about 100,000, by extrapolation. For 200,000 in one region of 13, the signatures alone need 4.9 cores per voter. That takes a cheaper signature check, such as a batch verification, which the provider lacks.
+Four cores would carry about 90,000, by extrapolation. For 200,000 in one region of 13, the signatures alone need 4.9 cores per voter. That takes a cheaper signature check, such as a batch verification, which the provider lacks.
