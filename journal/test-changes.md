@@ -281,3 +281,18 @@ A model-run review read these changes since 2cd58094, and had written none of th
 | `CampaignTest`, three seeds | Accepted. They were expected failures, whose schedules later changes have redrawn. Each has a [scenario test](bugs/three-failing-seeds.md) that must pass. The review did not run those without their fixes. |
 
 The review itself changed `StateTransferSimulationTest.scrubRepairs…`, after a failure. It read the fetched bytes from the replica's status, which now follows execution by up to a tick. It reads execution's own status at the same instant.
+
+## Verification on all voters
+
+These changes came with [the new design](verification-on-all-voters.md). No second review has read them yet.
+
+| test | change |
+| --- | --- |
+| `BankSignatureCheckTest`, five cases of `RequestPoolTest` | They tested fixed checkers and unchecked forwarding. `BundleRulesTest` and new cases replace them. |
+| `AgreementDelayTest` | It requires four message delays instead of five. |
+| `LaggingVoterTest` | A lagging voter must not be named as a verifier. It now receives bundles like any voter. |
+| `CertifiedRunTest.retryWhoseBlock…` | The retry also goes to the returning voter, since any other receiver now answers it without the leader. |
+| `LateRequestTest` | It also erases the deadlines that a follower has not decoded yet. |
+| `PeerMessageFuzzTest` | The liars send attestations of proposals themselves, which a healthy cluster no longer has. |
+| `ReadBudgetTest`, old IDs and returns | Their client resends what admission refuses with `OVERLOADED`, within the same deadlines. The first failed at ef6c1f36 already, from admission by shares. |
+| the mutation "too few attestations" | A revoked key detects it, since only an abstaining voter counts attestations of proposals. |

@@ -75,3 +75,25 @@ Each transfer had its own signature, and each rate lasted 5 s. The versions alte
 
 **The limit.** A check costs 64 µs here, with its look-up and hand-off; Ed25519 alone takes 28 to 37. Each voter verifies 5/13 of the requests, so two cores could verify 81,000 a second if they did nothing else. The other threads take about 20 µs per transfer at the mean rate, which leaves about 45,000.
 Four cores would carry about 90,000, by extrapolation. For 200,000 in one region of 13, the signatures alone need 4.9 cores per voter. That takes a cheaper signature check, such as a batch verification, which the provider lacks.
+
+**Slow verifiers.** The same set-up carried 15,000 a second. After 4 s, two busy loops on each of their cores slowed voters 2 and 3 for 8 s. ef6c1f36 and 40de3b98 alternated three times. Cells are the range of the seconds' p99, in ms.
+
+| | before | after |
+| --- | --- | --- |
+| without the loops | 59 to 63; 59 to 63; 525 to 1,473 on a contended host | 53 to 62; 57 to 68; 59 to 67 |
+| with them | from 641, with refusals; 908 to 5,384; from 6,464, with refusals | 61 to 84; 70 to 98; 113 to 306 |
+
+**The peak on shared cores got worse.** The same commits ran `peak.toml` without its events for 15 s, with 38 replicas and the banks on the 32 cores.
+
+| | before | after |
+| --- | --- | --- |
+| worst region's p99, ms | 430 on a contended host, 399, 392 | 418, 446, 433 |
+| worst region's p50, ms | 369, 347, 348 | 360, 365, 364 |
+| Frankfurt's p50, ms | 294, 277, 272 | 263, 270, 269 |
+| machine busy, % | 74, 71, 70 | 74, 75, 76 |
+| median ordering thread, cores | 0.18, 0.18, 0.19 | 0.22, 0.22, 0.22 |
+
+Most bundles are small at that rate. Every voter now handles the leader's bundles, their look-ups and a proof, and each request has one more check. That probably stretches the batch interval. A forwarded request also waits for the leader's next bundle before it can be proposed.
+We did not separate the two causes. The next thing to try is a proposal that takes the leader's unbundled requests along, up to the number that each voter can verify in the time of a hand-off.
+
+**A wrong guess.** `SeparateClientsOverloadTest` saved 1,737 payments where it needs 1,800, and we blamed the leader's queue of forwarded requests. A limit of 6n uncertified ones per follower gave exactly the same count, and was not kept.

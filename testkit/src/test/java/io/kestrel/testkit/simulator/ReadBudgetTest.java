@@ -7,7 +7,9 @@ import io.kestrel.core.sync.message.SyncRequest;
 import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.core.verification.CheckCost;
 import io.kestrel.protocol.api.ClientFrame;
+import io.kestrel.protocol.api.ErrorCode;
 import io.kestrel.protocol.api.FindSettlement;
+import io.kestrel.protocol.api.ServerFrame;
 import io.kestrel.protocol.entry.Returns;
 import io.kestrel.protocol.receipt.FrameBytes;
 import io.kestrel.protocol.receipt.SettlementQuery;
@@ -15,7 +17,9 @@ import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKey;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -27,6 +31,7 @@ class ReadBudgetTest extends MembershipScenario {
   private static final int BANK_ID = 0;
   private static final int OTHER_BANK_ID = 1;
   private static final int OLD_PAYMENT_COUNT = 3_840;
+  private static final int RESEND_STEP_COUNT = 20;
   private static final long BLOCK_READ_NANOS = 250_000;
 
   private long idCount;
@@ -70,13 +75,14 @@ class ReadBudgetTest extends MembershipScenario {
     long expectedSize = simulation.getNewestLedger().getSize();
 
     FrameClient client = new FrameClient(simulation, leader).authenticateBank(BANK_ID);
+    Map<Long, List<Transfer>> transfersByCallId = new HashMap<>();
     for (int start = 0; start < payments.size(); start += 128) {
       List<Transfer> transfers = new ArrayList<>(payments.subList(start, start + 128));
       transfers.add(createPayment());
-      client.submit(BANK_ID, transfers);
+      transfersByCallId.put(client.submit(BANK_ID, transfers), transfers);
       expectedSize++;
     }
-    simulation.runFor(deadline);
+    runWithResends(client, BANK_ID, transfersByCallId, deadline);
 
     assertThat(getEventCount("id_blocks_requested")).isGreaterThan(blockRequestCount);
     assertThat(getEventCount("view_changed")).isEqualTo(viewChangeCount);
@@ -123,12 +129,13 @@ class ReadBudgetTest extends MembershipScenario {
     FrameClient client =
         new FrameClient(simulation, listFollowers(FRANKFURT).getFirst())
             .authenticateBank(OTHER_BANK_ID);
+    Map<Long, List<Transfer>> transfersByCallId = new HashMap<>();
     for (int count = 0; count < 64; count++) {
-      client.submit(
-          OTHER_BANK_ID,
-          Stream.generate(() -> createReturn(original)).limit(CheckCost.MAX_RETURN_COUNT).toList());
+      List<Transfer> returns =
+          Stream.generate(() -> createReturn(original)).limit(CheckCost.MAX_RETURN_COUNT).toList();
+      transfersByCallId.put(client.submit(OTHER_BANK_ID, returns), returns);
     }
-    simulation.runFor(Duration.ofSeconds(5));
+    runWithResends(client, OTHER_BANK_ID, transfersByCallId, Duration.ofSeconds(5));
 
     assertThat(returnCounts).allMatch(count -> count <= 64);
     assertThat(returnCounts.stream().mapToInt(count -> count).sum()).isEqualTo(1_024);
@@ -175,6 +182,24 @@ class ReadBudgetTest extends MembershipScenario {
 
     assertThat(simulation.await("the payer's look-up", lookup, Duration.ofMillis(200)))
         .containsExactly(other.getPosition());
+  }
+
+  /** Sends each request again that admission refuses, as an SDK does. */
+  private void runWithResends(
+      FrameClient client,
+      int bankId,
+      Map<Long, List<Transfer>> transfersByCallId,
+      Duration duration) {
+    for (int step = 0; step < RESEND_STEP_COUNT; step++) {
+      simulation.runFor(duration.dividedBy(RESEND_STEP_COUNT));
+      for (ServerFrame frame :
+          client.listFrames(frame -> frame.getFailure().getCode() == ErrorCode.OVERLOADED)) {
+        List<Transfer> transfers = transfersByCallId.remove(frame.getCallId());
+        if (transfers != null) {
+          transfersByCallId.put(client.submit(bankId, transfers), transfers);
+        }
+      }
+    }
   }
 
   private static void delayBlocks(SyncInterceptor.Transmission transmission) {
