@@ -1,6 +1,7 @@
 package io.kestrel.core.verification;
 
 import io.kestrel.protocol.transfer.Request;
+import io.kestrel.protocol.transfer.RequestCost;
 import io.kestrel.protocol.transfer.TransferKind;
 
 /**
@@ -11,9 +12,7 @@ public final class CheckCost {
   /** Bounds the reads that a vote waits for. The SDKs send each return in a request of its own. */
   public static final int MAX_RETURN_COUNT = 16;
 
-  public static final int SIGNATURE_MICROS = 45;
-  private static final int TRANSFER_MICROS = 1;
-  private static final int RETURN_MICROS = 100;
+  public static final int SIGNATURE_MICROS = RequestCost.SIGNATURE_COST;
 
   private CheckCost() {}
 
@@ -23,16 +22,10 @@ public final class CheckCost {
   }
 
   public static int estimateMicros(Request request) {
-    return SIGNATURE_MICROS * request.countSignatures()
-        + TRANSFER_MICROS * (request.getTransferCount() + request.getLegCount())
-        + RETURN_MICROS * countReturns(request);
+    return RequestCost.computeCost(request);
   }
 
   public static int countReturns(Request request) {
-    int returnCount = 0;
-    for (int index = 0; index < request.getTransferCount(); index++) {
-      returnCount += request.getKind(index) == TransferKind.RETURN ? 1 : 0;
-    }
-    return returnCount;
+    return RequestCost.countTransfers(request, TransferKind.RETURN);
   }
 }
