@@ -109,7 +109,8 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [The cost of 10,000 connected banks](cost-per-session.md)
 - [Catching up on a feed](feed-catch-up.md)
 - [Overload](overload.md)
-- [Admission at the receiver](admission.md)
+- [Admission by rejection](admission-by-rejection.md)
+- [Admission by shares](admission.md)
 
 ## Tools
 

@@ -1,6 +1,6 @@
 # The main job with three stages
 
-**Question.** `population-connected.toml` had never run. On the reference set-up, what is its worst region's p99 with one replica thread, and with [three](stages.md) and [admission](admission.md)? Where does the time go now?
+**Question.** `population-connected.toml` had never run. On the reference set-up, what is its worst region's p99 with one replica thread, and with [three](stages.md) and [admission](admission-by-rejection.md)? Where does the time go now?
 One machine cannot answer: 38 replicas and 100,000 sockets saturate its 32 cores.
 
 **Answer. These runs show no gain.** The p99 was 957 to 1,175 ms before, and 770 to 2,364 ms after, against a limit of 250. The thread that votes runs half as long, but it was not what this job waits for.
@@ -12,7 +12,7 @@ The [reference set-up](../docs/performance.md#method): 38 voters, 3 joiners and 
 Each ran `kestrel bench-host workloads/population-connected.toml`, with the collector's log on. A request had 1.5 to 1.7 transfers.
 
 - **Before** is the replica and SDK of 0.5.0, with the runner of `dbbbe6e2`. **After** is `524a3365`. They alternated on the same machines.
-- **Fixed** is `feb6ebab`, which [corrects admission](admission.md#slow-rounds-are-no-overload), and ran once, last. To fit the machines' budget, its banks connected 31 s before the warm-up instead of 63,
+- **Fixed** is `feb6ebab`, which [corrects admission](admission-by-rejection.md#slow-rounds-are-no-overload), and ran once, last. To fit the machines' budget, its banks connected 31 s before the warm-up instead of 63,
   its hosts waited 20 s after the traffic instead of 60, and its AOT cache came from another machine.
 - From the third of these seven runs on, a run's set-up overlapped the idle end of the previous one. No traffic overlapped.
 

@@ -85,7 +85,7 @@ Most of the difference arises before certification. We have not traced it.
 
 ### Peak after the fixes to admission and CPU pressure
 
-In `9d2868ec`, [admission](admission.md) allows for slow rounds, and CPU pressure is the ordering thread's wait divided by the running time of all stage threads instead of its own
+In `9d2868ec`, [admission](admission-by-rejection.md) allows for slow rounds, and CPU pressure is the ordering thread's wait divided by the running time of all stage threads instead of its own
 ([the cause](main-job-with-stages.md#the-next-bottlenecks), item 4). It also has a few other fixes since `37e46cc9`. The command is the same, on a fresh machine of the same type, with the AOT caches created beforehand. These are all six runs, in order.
 
 | commit | p50, ms | p99, ms | median second's p99, ms | replicas' CPU, s | largest RSS, MiB | per signature | `view_changed` | `drain_changed` | `request_not_admitted` |

@@ -296,3 +296,8 @@ These changes came with [the new design](verification-on-all-voters.md). No seco
 | `PeerMessageFuzzTest` | The liars send attestations of proposals themselves, which a healthy cluster no longer has. |
 | `ReadBudgetTest`, old IDs and returns | Their client resends what admission refuses with `OVERLOADED`, within the same deadlines. The first failed at ef6c1f36 already, from admission by shares. |
 | the mutation "too few attestations" | A revoked key detects it, since only an abstaining voter counts attestations of proposals. |
+
+## Admission by shares
+
+The tests of the SDK's deleted windows went with them: `RequestWindowTest`, `BankWindowTest` and four cases of `SubmissionTest`, one of which was an expected failure. `ShareTest` checks the new limits, and `RefusalBacklogTest` builds its backlog with a credit.
+Verification on all voters doubled the capacity in `SeparateClientsOverloadTest`, so its voters now check 600 signatures a second instead of 1,000. Its 900 a second are three quarters of what they could check, and with a killed leader it expects 675.

@@ -8,8 +8,8 @@ public enum ShareMechanism {
   /**
    * A limit on the cost that a bank sends per second. A bank's throughput then does not depend on
    * the latency of its receipts. It is off, and has no setting, because banks keep sending while
-   * the region slows down, and outcomes then take over 5 s. The simulator turns it on to repeat the
-   * comparison.
+   * the region slows down, which lengthens the slowest outcomes by half. The simulator turns it on
+   * to repeat the comparison.
    */
   RATES
 }

@@ -58,7 +58,6 @@ class SeparateClientsOverloadTest {
     assertThat(countEvents("view_changed")).isZero();
   }
 
-  /** They miss the deadline of outcomes, and so only the simulator has them. */
   @Test
   void ratesKeepTheGoodputToo() {
     scenario.simulation.setShareMechanism(ShareMechanism.RATES);
