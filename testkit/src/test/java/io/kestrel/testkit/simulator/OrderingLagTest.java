@@ -85,24 +85,30 @@ class OrderingLagTest extends MembershipScenario {
     assertNoSuspicion();
   }
 
+  /** All followers lag, since only a request that f + 1 voters attest counts against a leader. */
   @ParameterizedTest
   @EnumSource
   void followerExpectsNoRequestThatAnUnexecutedCommandForbids(Prohibition prohibition) {
     startIdleNetwork();
     SimulatedReplica follower = listFollowers(FRANKFURT).getFirst();
     FrameClient client = new FrameClient(simulation, follower).authenticateBank(BANK_ID);
-    stallExecution(List.of(follower));
+    stallExecution(listFollowers(FRANKFURT));
     runCommandInSingapore(
         switch (prohibition) {
           case REVOCATION -> new RegistryOperation.RevokeBankKey(BANK_ID, 0);
           case SUSPENSION -> new RegistryOperation.SuspendBank(BANK_ID);
         });
-    // The leader's grace period has ended, and the follower still admits requests.
+    // The leader's grace period has ended, and the followers still admit requests.
     simulation.runFor(Duration.ofMillis(2_100));
+    long initialOverdueCount = getEventCount("bundle_overdue");
     client.submit(BANK_ID, List.of(simulation.getBanks().createTransfer(BANK_ID)));
 
     simulation.runFor(STALL_DURATION);
 
+    assertThat(getEventCount("bundle_overdue"))
+        .as("overdue bundles")
+        .isGreaterThan(initialOverdueCount);
+    assertNoSuspicion();
     assertThat(follower.getReplica().getStatus().queueDepths()).containsEntry("pool_requests", 1L);
     resumeExecution();
     simulation.runFor(Duration.ofSeconds(1));
