@@ -35,7 +35,7 @@ final class AdmissionMutations {
             "RequestCost.answersReservations(request)",
             "false",
             createDetector("answerToAReservationOvertakesThePaymentsOfItsBank"),
-            "the latency"));
+            "the commit's receipts in less than 600 ms"));
   }
 
   private static Detector createDetector(String methodName) {

@@ -94,13 +94,15 @@ class AdmissionGateTest {
             null,
             false,
             new Action.Commit(new ReservationRef(0, new UUID(7, 7), 1)));
-    long startNanos = simulation.getEvents().getNowNanos();
 
-    heavy.awaitReceipts(heavy.submit(HEAVY_BANK, List.of(commit)), 1);
+    long callId = heavy.submit(HEAVY_BANK, List.of(commit));
+    simulation.runFor(Duration.ofMillis(599));
 
-    assertThat(Duration.ofNanos(simulation.getEvents().getNowNanos() - startNanos))
-        .as("the latency")
-        .isLessThan(Duration.ofMillis(600));
+    assertThat(heavy.getPushedEntries(ServerFrame::getReceipts, callId))
+        .as(
+            "the commit's receipts in less than 600 ms, with failures=%s",
+            heavy.listFrames(frame -> frame.hasFailure() && frame.getCallId() == callId))
+        .hasSize(1);
   }
 
   @Test
