@@ -6,6 +6,9 @@ import java.util.List;
 final class SettlementMutations {
   private static final Detector SEEDS =
       Detector.create("campaign.CampaignTest", "runSettlementSeeds", 20);
+  private static final Detector LATE_COMMIT =
+      Detector.create(
+          "simulator.LateRequestTest", "lateCommitFailsAfterAnOutageUnderALeaderThatDefersNothing");
 
   private SettlementMutations() {}
 
@@ -23,16 +26,14 @@ final class SettlementMutations {
             "ledger.ReservationRules",
             "request.isAfterDeadline(reservations.getDeadlineMillis(row))",
             "false",
-            SEEDS,
-            "succeeded, expected a failure"),
+            LATE_COMMIT,
+            "OK\\s+to be in:\\s+\\[DEADLINE_PASSED"),
         new Mutation(
             "settlement: a deadline does not pass during an outage",
             "ledger.RequestContext",
             "Math.max(getTimeMillis(), latestTimeMillis)",
             "getTimeMillis()",
-            Detector.create(
-                "simulator.LateRequestTest",
-                "lateCommitFailsAfterAnOutageUnderALeaderThatDefersNothing"),
+            LATE_COMMIT,
             "DEADLINE_PASSED"),
         new Mutation(
             "settlement: the legs before a failed one settle",
