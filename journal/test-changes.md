@@ -301,3 +301,13 @@ These changes came with [the new design](verification-on-all-voters.md). No seco
 
 The tests of the SDK's deleted windows went with them: `RequestWindowTest`, `BankWindowTest` and four cases of `SubmissionTest`, one of which was an expected failure. `ShareTest` checks the new limits, and `RefusalBacklogTest` builds its backlog with a credit.
 Verification on all voters doubled the capacity in `SeparateClientsOverloadTest`, so its voters now check 600 signatures a second instead of 1,000. Its 900 a second are three quarters of what they could check, and with a killed leader it expects 675.
+
+## Five mutations after the changes to verification and admission
+
+Four mutations survived, and one failed with another message. All five guards are still needed, so only tests changed. No second review has read these changes yet.
+
+| test | cause | change |
+| --- | --- | --- |
+| `OrderingLagTest.followerExpectsNoRequest…`, for three mutations of the view | A request counts against a leader only with f + 1 attestations. The one lagging follower got none from voters that had executed the prohibition. | All three followers lag. The test also asserts that the bundle became overdue. |
+| the mutation "a commit ignores the deadline" | The 20 settlement seeds no longer detect it. A leader defers a late commit, so execution's check rarely decides. Which change redrew the schedules was not bisected. | Its detector is the scripted `LateRequestTest.lateCommitFailsAfterAnOutageUnderALeaderThatDefersNothing`, and the expected failure names the result `OK`. |
+| `AdmissionGateTest.answerToAReservation…` | The real code passed. The mutant now refuses the commit with `OVERLOADED`, so the wait for its receipt timed out before the assertion. | It asserts the receipt at the same limit of 600 ms, which covers a delay and a refusal. |
