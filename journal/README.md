@@ -185,6 +185,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Which documented caveats are bugs](documented-limits.md)
 - [Races in the tests on real processes](test-races.md)
 - [Review of changed tests](test-changes.md)
+- [Review of the bundles, and of the tests that changed with them](review-of-bundles.md)
 - [Restoring the fault tests that 0.4.0 loosened](restored-tests.md)
 - [What the code assumes of its libraries](library-assumptions.md)
 - [Review of the protocol code](review.md)

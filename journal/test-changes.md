@@ -284,7 +284,7 @@ The review itself changed `StateTransferSimulationTest.scrubRepairs…`, after a
 
 ## Verification on all voters
 
-These changes came with [the new design](verification-on-all-voters.md). No second review has read them yet.
+These changes came with [the new design](verification-on-all-voters.md). A [second review](review-of-bundles.md) has read them.
 
 | test | change |
 | --- | --- |
