@@ -1,6 +1,6 @@
 # Review of the bundles, and of the tests that changed with them
 
-A model-run review read the packages `pool`, `verification` and `proposal` at 21375704, and the changes to existing tests from e552b11d to 113c1be9. It wrote none of them.
+A model-run review read the packages `pool`, `verification` and `proposal` at 21375704, and the changes to existing tests from e552b11d to 0c6bf5d2. It wrote none of them.
 It ran no suite, campaign or mutation. Its sequences ran on the pools of `PoolScenario`, each with a control, and not on replicas: a change of leader is inferred from the due time.
 
 ## Defects that one liar of four voters can use
@@ -70,6 +70,8 @@ Execution fails it with `KEY_REVOKED`, so no money moves. The table of docs/prot
 | the mutations "cut committed by a minority", "divergence: one region is a majority", "bank signature not verified" and "voters do not check returns" | As strict: the same faults and detectors. |
 | the mutations "too few attestations" and "a leader that lags alone stays" | As strict, in the code that now has those rules. |
 | `ProposalCommandsTest`, `ReleasedSandboxTest`, `JoinProcessTest`, `NettyNetworkTest`, the dashboard's headline | As strict, with new texts. The headline may name a region, and a new case checks that grouping. |
+| `OrderingLagTest.followerExpectsNoRequest…`, `AdmissionGateTest.answerToAReservation…` | As strict or stricter. The first now asserts that its bundle becomes overdue, and the second keeps its limit. |
+| the mutation "a commit ignores the deadline" | As strict, with a scripted detector. The 20 settlement seeds no longer detect it, so the campaign has lost that coverage. |
 | `bin/check-diagnoses` | It exempts one new informational alert, which a replacement is meant to fire. |
 | `AgreementDelayTest`, `BankSignatureCheckTest`, `LaggingVoterTest`, `CertifiedRunTest`, `LateRequestTest`, `PeerMessageFuzzTest`, `RefusalBacklogTest`, `MemoryLimitsTest` | As strict or stricter, for the new mechanisms. |
 | acceptance by votes (tests, mutations, model), the SDK's windows, five cases of `RequestPoolTest` | Obsolete with their mechanisms. Two random draws went too, so a campaign's seed has another schedule. |

@@ -304,7 +304,7 @@ Verification on all voters doubled the capacity in `SeparateClientsOverloadTest`
 
 ## Five mutations after the changes to verification and admission
 
-Four mutations survived, and one failed with another message. All five guards are still needed, so only tests changed. No second review has read these changes yet.
+Four mutations survived, and one failed with another message. All five guards are still needed, so only tests changed. A [second review](review-of-bundles.md) has read these changes.
 
 | test | cause | change |
 | --- | --- | --- |
