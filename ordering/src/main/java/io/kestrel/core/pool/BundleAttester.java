@@ -28,6 +28,11 @@ final class BundleAttester {
   /** Half of the rate that {@link VerificationBudgets} allows a peer. */
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
+  /** An attestation repeats every open bundle, so a backlog must not raise the bytes per second. */
+  private static final int BUNDLES_PER_INTERVAL = 16;
+
+  private static final int MAX_INTERVAL_COUNT = 4;
+
   private final BundleContext context;
   private final BundleStore store;
   private final PacedTask attestationTask;
@@ -53,7 +58,12 @@ final class BundleAttester {
     this.store = store;
     this.attestationTask =
         new PacedTask(
-            context.environment().scheduler(), () -> INTERVAL_NANOS, this::sendAttestations);
+            context.environment().scheduler(), this::computeIntervalNanos, this::sendAttestations);
+  }
+
+  private long computeIntervalNanos() {
+    return INTERVAL_NANOS
+        * Math.clamp(finished.size() / BUNDLES_PER_INTERVAL, 1, MAX_INTERVAL_COUNT);
   }
 
   /** Attests {@code bundle} once none of its requests waits for a verdict. */

@@ -46,6 +46,11 @@ final class BundleSender {
   private static final int TIMEOUT_PER_MEAN_DELAY = 3;
   private static final int DELAY_SMOOTHING_DIVISOR = 8;
 
+  private static final int MAX_BUNDLES_PER_INTERVAL = 3;
+
+  /** Each multiple of this many open bundles makes the next ones fewer and larger. */
+  private static final int BACKLOG_BUNDLE_COUNT = 8;
+
   /** Only the oldest overdue bundles go to all voters, so an overload does not multiply traffic. */
   private static final int MAX_OVERDUE_BUNDLE_COUNT = 2;
 
@@ -108,9 +113,13 @@ final class BundleSender {
     this.isLeaderDelaying = isLeaderDelaying;
     Scheduler scheduler = context.environment().scheduler();
     this.ranking = new VerifierRanking(context.directory(), scheduler);
-    this.bundleTask =
-        new PacedTask(
-            scheduler, () -> context.requestIntervalNanos().getAsLong() / 3, this::sendQueue);
+    this.bundleTask = new PacedTask(scheduler, this::computeIntervalNanos, this::sendQueue);
+  }
+
+  private long computeIntervalNanos() {
+    return context.requestIntervalNanos().getAsLong()
+        * Math.clamp(ownBundles.size() / BACKLOG_BUNDLE_COUNT, 1, MAX_BUNDLES_PER_INTERVAL)
+        / MAX_BUNDLES_PER_INTERVAL;
   }
 
   /** Takes a request that this replica has verified, unless it has sent it on already. */

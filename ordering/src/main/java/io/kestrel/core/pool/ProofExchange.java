@@ -39,6 +39,9 @@ final class ProofExchange {
   private static final long FORWARDING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final int MAX_SERVED_BYTES_PER_SECOND = 16 << 20;
 
+  /** A proof grows with the leader's backlog, so unlimited reminders would keep it behind. */
+  private static final int MAX_REMINDER_BYTES_PER_SECOND = 128 << 10;
+
   // Decoding this many bytes, or matching this many verdicts, counts as one signature.
   private static final int BYTES_PER_SIGNATURE = 256 << 10;
   private static final int VERDICTS_PER_SIGNATURE = 256;
@@ -49,6 +52,7 @@ final class ProofExchange {
   private final BundleContext context;
   private final BundleStore store;
   private final Consumer<Bundle> fillEntries;
+  private final TokenBucket reminderBudget;
 
   /** Each peer's last proof of each purpose, while it waits for bundles or for its proposal. */
   private final Map<Source, ReceivedProof> receivedProofs = new LinkedHashMap<>();
@@ -79,6 +83,8 @@ final class ProofExchange {
     this.context = context;
     this.store = store;
     this.fillEntries = fillEntries;
+    this.reminderBudget =
+        new TokenBucket(context.environment().scheduler(), MAX_REMINDER_BYTES_PER_SECOND);
   }
 
   void onMessage(PublicKey sender, byte[] message) {
@@ -166,7 +172,9 @@ final class ProofExchange {
 
   /** Sends the leader the proof of own bundles, in case a verifier has sent it none. */
   void remindLeader(List<Bundle> bundles) {
-    sendToLeader(Purpose.REMINDER, bundles);
+    if (reminderBudget.getDelayNanos() == 0) {
+      sendToLeader(Purpose.REMINDER, bundles);
+    }
   }
 
   /** Sends all voters the proof of own bundles that the leader has not proposed in time. */
@@ -314,7 +322,11 @@ final class ProofExchange {
   }
 
   private void sendProof(List<PublicKey> peers, BundleProof proof) {
-    context.sendMessage(peers, Topic.BUNDLE_PROOFS, proof.toBytes());
+    byte[] message = proof.toBytes();
+    if (proof.purpose() == Purpose.REMINDER) {
+      reminderBudget.charge(message.length);
+    }
+    context.sendMessage(peers, Topic.BUNDLE_PROOFS, message);
   }
 
   private List<PublicKey> listVoters() {
