@@ -124,6 +124,8 @@ public final class AdmissionGate {
         || bank.queuedTickets.size()
             < (acceptsShare ? MIN_REFUSED_REQUEST_COUNT : MIN_EXCESS_REQUEST_COUNT)
         || getUsage(bank) <= 2
+        // The first share may follow from one burst, before any of it could complete.
+        || nowNanos - shareStartNanos < UPDATE_INTERVAL_NANOS
         || (acceptsShare && !announcer.hasHadTimeToReact(session.outbox, nowNanos))) {
       return;
     }
