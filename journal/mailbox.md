@@ -65,5 +65,10 @@ Each item costs an X25519 agreement, an Ed25519 verification and a validating pa
   A loop that writes, deletes and then halts the JVM, with H2's `RETENTION_TIME` at 100 ms so that the file's space is reused, lost 2 of 432 confirmed messages.
   The first guess was H2's background writer, but without it (`WRITE_DELAY=0`) the loop lost 4 of 1,104. The cause within H2 was not found. SQLite in WAL mode replaced it, and lost none of 960 in 80 halts.
 - A call of the inbox without items ended only at an empty read of the feed, which a bank that keeps paying never has. It now ends at the first ledger size that it has seen.
+- A model-run test with real processes found four defects, none of which moved money. Each has a test in `InboxTest` or `TransactionDocumentTest`.
+  - The only original group of a pacs.002 or pacs.004 also went, with its free text, to a bank whose transaction named another group. Such a transaction now gets only the groups' status.
+  - A return's key omitted its reference. A resend with another reason code was a conflict, but became the item's message if that was missing. Comparing the code in the inbox was rejected, since the SDK takes any reference.
+  - A resend that was recognized only after a conflict, such as a reservation without its UETR and its time, delivered no message.
+  - A transaction over 64 KiB to an account outside the directory was paid without its message. It is now refused if any bank has an encryption key, since its bank is unknown.
 - The pool's timeout of 2 s also applied to the first connection, so a mailbox did not start on a busy machine.
 - A new call changed the draws of `ApiFieldFuzzTest`, which then met a failed last return in an answer of `FindSettlement`. The original's payer needs that entry for the returned total, so the test now permits it in that call alone.

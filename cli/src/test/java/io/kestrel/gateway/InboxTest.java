@@ -398,8 +398,58 @@ class InboxTest {
                 formatAgent("CdtrAgt", 2),
                 formatAgent("CdtrAgt", 9)
                     + "<CdtrAgtAcct><Id><Othr><Id>201</Id></Othr></Id></CdtrAgtAcct>");
+    String oversized =
+        transaction.replace(
+            "<Ustrd>", ("<Ustrd>" + "x".repeat(140) + "</Ustrd>").repeat(450) + "<Ustrd>");
+    assertThat(postPayments(oversized).text()).contains("RJCT", "FF01");
+
     assertThat(postPayments(transaction).status()).isEqualTo(200);
     awaitDelivery(2, "unlisted");
+    assertThat(postPayments(oversized).text()).doesNotContain("FF01");
+  }
+
+  @Test
+  void resendWithoutItsUetrAndItsReservationTimeDeliversAMissingMessage()
+      throws IOException, SQLException, InterruptedException {
+    String transaction =
+        createTransaction(2, "resent")
+            .replace("<UETR>", "<TxId>TX-%d</TxId><UETR>".formatted(startPosition));
+    Set<Long> earlierIds = listRowIds();
+    assertThat(
+            payer
+                .sendPost("/v1/iso20022?reserve_for_ms=600000", createMessage(transaction))
+                .status())
+        .isEqualTo(202);
+    editMailbox("DELETE FROM mailbox_messages WHERE row_id = " + awaitNewRow(earlierIds));
+    assertThat(listFields(readItems(), "message_state")).containsExactly("missing");
+
+    assertThat(postPayments(transaction.replaceAll("<UETR>.*</UETR>", "")).status()).isEqualTo(202);
+    awaitDelivery(2, "resent");
+  }
+
+  @Test
+  void returnWithAConflictingReasonCodeIsNotTheMessageOfTheRecordedOne()
+      throws IOException, SQLException, InterruptedException {
+    String transaction =
+        createTransaction(1, "to return")
+            .replace(formatAgent("DbtrAgt", 1), formatAgent("DbtrAgt", 2));
+    assertThat(payee.sendPost("/v1/iso20022", createMessage(transaction)).status()).isEqualTo(200);
+    String message =
+        IsoMessages.createMessage(
+                "pacs004", UUID.fromString(IsoMessages.listValues(transaction, "UETR").getFirst()))
+            .replace("6.00", "1.00")
+            .replace("AAAADEF0", formatBic(2))
+            .replace("FFFFAUS0", formatBic(1));
+    editMailbox("DELETE FROM mailbox_messages WHERE row_id = " + postAndAwaitRow(message));
+
+    Set<Long> earlierIds = listRowIds();
+    assertThat(payer.sendPost("/v1/iso20022", message.replace("AC04", "FRAD")).status())
+        .isEqualTo(409);
+    awaitNewRow(earlierIds);
+    assertThat(listFields(readItems(), "message_state")).containsExactly("missing");
+
+    postAndAwaitRow(message);
+    awaitDelivery(2, "<Cd>AC04<");
   }
 
   @Test
@@ -567,6 +617,10 @@ class InboxTest {
   private long postAndAwaitRow(String message) throws IOException, InterruptedException {
     Set<Long> earlierIds = listRowIds();
     assertThat(payer.sendPost("/v1/iso20022", message).status()).isEqualTo(200);
+    return awaitNewRow(earlierIds);
+  }
+
+  private long awaitNewRow(Set<Long> earlierIds) throws InterruptedException {
     assertThat(Polling.waitUntil(() -> !earlierIds.containsAll(listRowIds()), TIMEOUT)).isTrue();
     return listRowIds().stream()
         .filter(rowId -> !earlierIds.contains(rowId))

@@ -447,8 +447,10 @@ final class FileSubmission {
         resolver.listMissingKeys().isEmpty()
             ? CompletableFuture.completedFuture(requireNonNull(resolver.findOutcome()))
             : bank.submit(transfer);
-    return outcome.thenApply(
-        value -> createResult(new SubmissionWindow.Answer(new RowPlan.Send(row), null), value));
+    return outcome
+        .thenCompose(value -> delivery.deliverResend(row, transfer, value))
+        .thenApply(
+            value -> createResult(new SubmissionWindow.Answer(new RowPlan.Send(row), null), value));
   }
 
   /** Replaces each reservation that may have ended by its end, if it has one. */

@@ -246,20 +246,26 @@ final class FollowUpProcessor {
             "another transaction of the message is the same return; give each its own RtrId");
       }
     }
-    delivery.deliverFollowUp(
-        order, TransferKind.RETURN, id, credit, /* isRecorded= */ recorded != null);
     byte[] reference = order.code().getBytes(UTF_8);
+    TransferReceipt settled =
+        recorded != null
+                && recorded.getResult() == ResultCode.OK
+                && isSameReturn(
+                    recorded.getTransfer(), credit.getPosition(), amount.minorUnits(), reference)
+            ? recorded
+            : null;
+    delivery.deliverFollowUp(
+        order,
+        TransferKind.RETURN,
+        id,
+        credit,
+        settled != null ? settled.getTransfer().reference() : reference,
+        /* isRecorded= */ recorded != null);
     Outcome outcome =
         awaitOutcome(
             () ->
-                recorded != null
-                        && recorded.getResult() == ResultCode.OK
-                        && isSameReturn(
-                            recorded.getTransfer(),
-                            credit.getPosition(),
-                            amount.minorUnits(),
-                            reference)
-                    ? CompletableFuture.completedFuture(new Outcome.Saved(recorded))
+                settled != null
+                    ? CompletableFuture.completedFuture(new Outcome.Saved(settled))
                     : bank.returnTransfer(
                         id,
                         credit.getPosition(),
@@ -349,7 +355,13 @@ final class FollowUpProcessor {
         answer.isRejection()
             ? entry.createRejection(reservation.getPosition(), id)
             : entry.createCommit(reservation.getPosition(), id, entry.transfer().amount());
-    delivery.deliverFollowUp(answer, transfer.getKind(), id, reservation, /* isRecorded= */ false);
+    delivery.deliverFollowUp(
+        answer,
+        transfer.getKind(),
+        id,
+        reservation,
+        /* reference= */ new byte[0],
+        /* isRecorded= */ false);
     return awaitOutcome(() -> bank.submit(transfer.withFileHash(agentTag)));
   }
 

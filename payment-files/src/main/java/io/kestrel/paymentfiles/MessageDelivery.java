@@ -6,6 +6,7 @@ import io.kestrel.client.Outcome;
 import io.kestrel.client.TransferReceipt;
 import io.kestrel.client.message.Messenger;
 import io.kestrel.paymentfiles.iso20022.RefusalException;
+import io.kestrel.protocol.directory.BankContact;
 import io.kestrel.protocol.directory.DirectoryEntry;
 import io.kestrel.protocol.transfer.Transfer;
 import io.kestrel.protocol.transfer.TransferKind;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,22 +56,28 @@ final class MessageDelivery {
     }
     Contacts contacts = ledger.readContacts();
     long account = row.transfer().payeeAccount();
-    ledger
-        .readDirectory(/* mustBeCurrent= */ false)
-        .findEntryByAccount(account)
-        .map(DirectoryEntry::bankId)
-        .ifPresent(
-            bankId -> {
-              payeesByAccount.putIfAbsent(
-                  account,
-                  new Payee(
-                      bankId,
-                      Messenger.selectReservationDuration(
-                          contacts, bankId, unlistedPayee.reservationDuration)));
-              if (contacts.findEncryptionKey(bankId).isPresent()) {
-                var _ = documents.readDocument(row.documentOffset());
-              }
-            });
+    Integer bankId =
+        ledger
+            .readDirectory(/* mustBeCurrent= */ false)
+            .findEntryByAccount(account)
+            .map(DirectoryEntry::bankId)
+            .orElse(null);
+    if (bankId != null) {
+      payeesByAccount.putIfAbsent(
+          account,
+          new Payee(
+              bankId,
+              Messenger.selectReservationDuration(
+                  contacts, bankId, unlistedPayee.reservationDuration)));
+    }
+    // Any bank may own an account that the directory does not list.
+    Stream<Integer> candidateBankIds =
+        bankId != null
+            ? Stream.of(bankId)
+            : contacts.listContacts().stream().map(BankContact::bankId);
+    if (candidateBankIds.anyMatch(id -> contacts.findEncryptionKey(id).isPresent())) {
+      var _ = documents.readDocument(row.documentOffset());
+    }
     return row;
   }
 
@@ -88,6 +96,14 @@ final class MessageDelivery {
    */
   CompletableFuture<Outcome> submitPayment(
       Instruction row, Transfer transfer, Supplier<CompletableFuture<Outcome>> submission) {
+    return submitPayment(row, getPayee(row).bankId, transfer, submission);
+  }
+
+  private CompletableFuture<Outcome> submitPayment(
+      Instruction row,
+      @Nullable Integer payeeBankId,
+      Transfer transfer,
+      Supplier<CompletableFuture<Outcome>> submission) {
     if (messenger == null || row.documentOffset() == DocumentSpool.NO_DOCUMENT) {
       return submission.get();
     }
@@ -95,13 +111,13 @@ final class MessageDelivery {
     try {
       document = documents.readDocument(row.documentOffset());
     } catch (RefusalException _) {
-      // The row was prepared, so its payee has no encryption key or is not listed.
+      // The payee has no encryption key, or the payment is recorded already.
       return submission.get();
     }
     AtomicBoolean isSubmitted = new AtomicBoolean();
     return messenger
         .deliverPayment(
-            getPayee(row).bankId,
+            payeeBankId,
             transfer,
             document,
             () -> {
@@ -113,12 +129,26 @@ final class MessageDelivery {
   }
 
   /**
+   * Delivers the message of {@code row} if {@code outcome}, which is that of {@code transfer},
+   * shows a recorded payment. Returns {@code outcome}, even if the delivery fails.
+   */
+  CompletableFuture<Outcome> deliverResend(Instruction row, Transfer transfer, Outcome outcome) {
+    return submitPayment(
+        row, /* payeeBankId= */ null, transfer, () -> CompletableFuture.completedFuture(outcome));
+  }
+
+  /**
    * Stores the message of the commit, rejection or return {@code id} of {@code original}. Blocks.
    *
    * @param isRecorded whether the ledger has {@code id}, whose outcome no failure may then hide
    */
   void deliverFollowUp(
-      FollowUp followUp, TransferKind kind, UUID id, TransferReceipt original, boolean isRecorded) {
+      FollowUp followUp,
+      TransferKind kind,
+      UUID id,
+      TransferReceipt original,
+      byte[] reference,
+      boolean isRecorded) {
     FollowUp.Amount returned = followUp.returnedAmount();
     long amount = returned == null ? original.getTransfer().amount() : returned.minorUnits();
     try {
@@ -129,7 +159,12 @@ final class MessageDelivery {
               .isPresent()) {
         messenger
             .deliverFollowUp(
-                kind, id, original, amount, documents.readDocument(followUp.documentOffset()))
+                kind,
+                id,
+                original,
+                amount,
+                reference,
+                documents.readDocument(followUp.documentOffset()))
             .join();
       }
     } catch (CompletionException | RefusalException | KestrelException exception) {

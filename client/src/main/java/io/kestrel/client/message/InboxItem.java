@@ -135,7 +135,11 @@ public record InboxItem(
   }
 
   private static UUID deriveFollowUpKey(Transfer transfer) {
-    return MessageKeys.deriveForFollowUp(transfer.getKind(), transfer.id(), transfer.amount());
+    return MessageKeys.deriveForFollowUp(
+        transfer.getKind(),
+        transfer.id(),
+        transfer.amount(),
+        transfer.getKind() == TransferKind.RETURN ? transfer.reference() : new byte[0]);
   }
 
   /** A row of a CSV file has a details hash too, and a file hash without the marker. */

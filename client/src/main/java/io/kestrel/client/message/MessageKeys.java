@@ -33,9 +33,15 @@ public final class MessageKeys {
             .writeLong(fileHash == null ? 0 : fileHash.getLeastSignificantBits()));
   }
 
-  /** Returns the key of a commit, a rejection or a return. */
-  public static UUID deriveForFollowUp(TransferKind kind, UUID id, long amount) {
-    return deriveKey(new ByteWriter().writeEnum(kind).writeUuid(id).writeLong(amount));
+  /**
+   * Returns the key of a commit, a rejection or a return. It covers what a resend must repeat, so a
+   * conflicting resend has another key.
+   *
+   * @param reference that of a return, and otherwise empty
+   */
+  public static UUID deriveForFollowUp(TransferKind kind, UUID id, long amount, byte[] reference) {
+    return deriveKey(
+        new ByteWriter().writeEnum(kind).writeUuid(id).writeLong(amount).writeBytes(reference));
   }
 
   static UUID deriveForNotice(int senderBankId, int recipientBankId, byte[] content) {

@@ -214,6 +214,7 @@ public final class Messenger implements AutoCloseable {
         id,
         reservation,
         amount,
+        /* reference= */ new byte[0],
         content,
         client ->
             isAccepted
@@ -229,6 +230,7 @@ public final class Messenger implements AutoCloseable {
         id,
         credit,
         amount,
+        reference,
         content,
         client ->
             client.returnTransfer(
@@ -240,9 +242,11 @@ public final class Messenger implements AutoCloseable {
       UUID id,
       TransferReceipt original,
       long amount,
+      byte[] reference,
       byte[] content,
       Function<BankClient, CompletableFuture<Outcome>> submission) {
-    CompletableFuture<Void> delivery = deliverFollowUp(kind, id, original, amount, content);
+    CompletableFuture<Void> delivery =
+        deliverFollowUp(kind, id, original, amount, reference, content);
     BankCall call = bank.beginCall(List.of());
     return delivery
         .thenCompose(ignored -> submission.apply(call.getClient()))
@@ -252,10 +256,15 @@ public final class Messenger implements AutoCloseable {
 
   /** Stores the message of the commit, rejection or return {@code id}, which is submitted next. */
   public CompletableFuture<Void> deliverFollowUp(
-      TransferKind kind, UUID id, TransferReceipt original, long amount, byte[] content) {
+      TransferKind kind,
+      UUID id,
+      TransferReceipt original,
+      long amount,
+      byte[] reference,
+      byte[] content) {
     return deliverMessage(
         original.getEntry().getPayerBankId(),
-        MessageKeys.deriveForFollowUp(kind, id, amount),
+        MessageKeys.deriveForFollowUp(kind, id, amount, reference),
         content);
   }
 

@@ -22,7 +22,13 @@ public final class TransactionDocument {
   private final MessageType type;
   private final Map<String, String> prefixesByOriginalId = new HashMap<>();
   private String header = "";
+
+  /** For a transaction that names no original group. */
   private String defaultPrefix = "";
+
+  /** For a transaction whose original group has no record: the header and the groups' status. */
+  private String statusPrefix = "";
+
   private int groupCount;
 
   public TransactionDocument(MessageType type) {
@@ -49,6 +55,7 @@ public final class TransactionDocument {
               + ">"
               + xml;
       defaultPrefix = header;
+      statusPrefix = header;
       return;
     }
     if (++groupCount <= MAX_GROUP_COUNT) {
@@ -56,20 +63,21 @@ public final class TransactionDocument {
     }
     // Only a pacs.002 has several groups, and they have one status.
     String status = record.getText("GrpSts");
-    defaultPrefix =
-        groupCount == 1
-            ? header + xml
-            : header
-                + (status.matches("[A-Z]+")
-                    ? "<OrgnlGrpInfAndSts><OrgnlMsgId>NOTPROVIDED</OrgnlMsgId><OrgnlMsgNmId>NOTPROVIDED</OrgnlMsgNmId><GrpSts>%s</GrpSts></OrgnlGrpInfAndSts>"
-                        .formatted(status)
-                    : "");
+    statusPrefix =
+        header
+            + (status.matches("[A-Z]+")
+                ? "<OrgnlGrpInfAndSts><OrgnlMsgId>NOTPROVIDED</OrgnlMsgId><OrgnlMsgNmId>NOTPROVIDED</OrgnlMsgNmId><GrpSts>%s</GrpSts></OrgnlGrpInfAndSts>"
+                    .formatted(status)
+                : "");
+    defaultPrefix = groupCount == 1 ? header + xml : statusPrefix;
   }
 
   /** Returns what precedes {@code transaction}, as the same instance for the same group. */
   public String getPrefix(MessageElement transaction) {
-    return prefixesByOriginalId.getOrDefault(
-        transaction.getText("OrgnlGrpInf", "OrgnlMsgId"), defaultPrefix);
+    String originalId = transaction.getText("OrgnlGrpInf", "OrgnlMsgId");
+    return originalId.isEmpty()
+        ? defaultPrefix
+        : prefixesByOriginalId.getOrDefault(originalId, statusPrefix);
   }
 
   /** Returns {@code transaction} with the end of the document. */
