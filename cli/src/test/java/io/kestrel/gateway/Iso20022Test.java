@@ -19,7 +19,9 @@ import io.kestrel.protocol.command.RegistryOperation;
 import io.kestrel.protocol.directory.AgentId;
 import io.kestrel.protocol.transfer.Group;
 import io.kestrel.server.local.Polling;
+import io.kestrel.support.Json;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -1517,6 +1519,7 @@ class Iso20022Test {
 
   @Test
   void killedGatewayLosesAndRepeatsNoPayment() throws Exception {
+    BigDecimal openingBalance = readBalance(3, 300);
     List<UUID> ids = Stream.generate(UUID::randomUUID).limit(1_000).toList();
     Map<UUID, String> firstPositions = new ConcurrentHashMap<>();
     try (GatewayProcess gateway = new GatewayProcess(network.getProfileFile(3))) {
@@ -1537,8 +1540,12 @@ class Iso20022Test {
 
     assertThat(firstPositions.size()).isBetween(ids.size() / 3, ids.size() - 1);
     assertThat(positions).containsOnlyKeys(ids).containsAllEntriesOf(firstPositions);
-    assertThat(network.runAsBank(3, "account", "balance", 300, "--json").output())
-        .contains("\"balance\":\"-10.00\"");
+    assertThat(openingBalance.subtract(readBalance(3, 300))).isEqualByComparingTo("10.00");
+  }
+
+  private BigDecimal readBalance(int bankId, long account) {
+    String output = network.runAsBank(bankId, "account", "balance", account, "--json").output();
+    return new BigDecimal(Json.parseLeniently(output).path("balance").stringValue());
   }
 
   /**
