@@ -36,6 +36,9 @@ final class DepartureTracker {
   /** The members at the last update; null after a start or a snapshot, which hide changes. */
   private @Nullable List<MemberState> previousMembers;
 
+  /** The spares that were complete at the last update. Their backfill may be months old. */
+  private List<PublicKey> warmSpareKeys = List.of();
+
   DepartureTracker(ArchiveContext context, DurableFindings findings) {
     ledger = context.signer().ledger();
     clusterId = context.signer().clusterId();
@@ -132,10 +135,16 @@ final class DepartureTracker {
       departure.isListed = member != null;
       departure.sequence = member == null ? departure.sequence : member.getNextSequence();
     }
-    PublicKey successorKey = previous == null ? null : findAddedVoter(previous, members);
+    PublicKey successorKey = previous == null ? null : findSuccessor(previous, members);
     members.stream()
         .filter(member -> member.getRole() == MemberRole.RETIRING)
         .forEach(member -> addRemoval(member, successorKey));
+    warmSpareKeys =
+        members.stream()
+            .filter(MemberState::isComplete)
+            .map(MemberState::getIdentityKey)
+            .filter(key -> cluster.getRotation().findSpare(key) != null)
+            .toList();
   }
 
   private boolean isDiskVerified(PublicKey memberKey) {
@@ -172,11 +181,11 @@ final class DepartureTracker {
     }
   }
 
-  private static @Nullable PublicKey findAddedVoter(
-      List<MemberState> previous, List<MemberState> current) {
+  /** Returns the added voter, if its backfill is evidence for the departure. */
+  private @Nullable PublicKey findSuccessor(List<MemberState> previous, List<MemberState> current) {
     List<PublicKey> previousKeys = listVoterKeys(previous);
     return listVoterKeys(current).stream()
-        .filter(key -> !previousKeys.contains(key))
+        .filter(key -> !previousKeys.contains(key) && !warmSpareKeys.contains(key))
         .findAny()
         .orElse(null);
   }

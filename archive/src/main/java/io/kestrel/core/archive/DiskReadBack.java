@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Verifies this voter's entries, ID runs and configuration proofs after a departure. Damage makes
  * the voter incomplete until it is repaired, for which the departing disks are still a source. A
- * successor's backfill has verified the same data, so its completion ends the pass. Used on the
- * execution stage; reads run on a worker.
+ * successor's backfill has verified the same data, so its completion ends the pass, unless it was a
+ * warm spare. Used on the execution stage; reads run on a worker.
  */
 final class DiskReadBack {
   private static final int STEP_BYTES = 1 << 20;
@@ -61,7 +61,7 @@ final class DiskReadBack {
       departure.isDiskVerified |= isJoining || (successor != null && successor.isComplete());
     }
     boolean isCompleteVoter = isComplete && context.findConfiguration() != null;
-    isJoining &= !isCompleteVoter;
+    isJoining &= !isCompleteVoter && !(isComplete && isSpare());
     if (isRunning || !isCompleteVoter) {
       return;
     }
@@ -179,6 +179,12 @@ final class DiskReadBack {
         .anyMatch(
             successor ->
                 successor == null || !context.directory().isResponsive(successor.getIdentityKey()));
+  }
+
+  private boolean isSpare() {
+    ClusterState cluster = context.signer().ledger().findCluster(context.signer().clusterId());
+    return cluster != null
+        && cluster.getRotation().findSpare(context.signer().identityKey()) != null;
   }
 
   private @Nullable MemberState findSuccessor(Departure departure) {

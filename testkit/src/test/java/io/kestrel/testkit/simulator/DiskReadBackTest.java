@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kestrel.client.admin.ChangeProgress;
 import io.kestrel.core.sync.message.SyncResponse;
 import io.kestrel.protocol.command.MemberOperation;
+import io.kestrel.protocol.command.Operation;
+import io.kestrel.protocol.command.RotationOperation;
+import io.kestrel.protocol.command.RotationPolicy;
 import io.kestrel.protocol.command.Scope;
 import io.kestrel.protocol.entry.ResultCode;
 import io.kestrel.testkit.disk.SimulatedDisk;
@@ -54,6 +57,33 @@ class DiskReadBackTest extends ArchiveScenarioSteps {
     }
     switchOff(leaving);
     runUntil("the release", () -> readProgress(removal) == ChangeProgress.State.COMPLETED);
+    remaining.forEach(this::restartReplica);
+    remaining.forEach(this::waitUntilComplete);
+    remaining.forEach(this::assertServesAllEntries);
+  }
+
+  /** One intact voter and a spare that relies on its backfill would be f + 1 confirmations. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void backfillOfAWarmSpareDoesNotReleaseAVoter(int damagedVoterCount) {
+    startWithHistory(4);
+    SimulatedReplica spare = addWarmSpare();
+    List<SimulatedReplica> voters = simulation.getVoters(FRANKFURT);
+    SimulatedReplica leaving = voters.getLast();
+    interceptor.blockBackfill();
+    runUntil("the retirement", () -> leaving.getReplica().followRetirement(true).isRecorded());
+    // The scrub would find earlier damage in so small a ledger.
+    runUntil("the promotion", () -> simulation.getVoters(FRANKFURT).contains(spare));
+
+    voters.subList(0, damagedVoterCount).forEach(DiskReadBackTest::damageSegment);
+    damageSegment(spare);
+    waitUntilVoting(spare);
+    simulation.runFor(TIME_TO_VOTE);
+
+    assertThat(canBeSwitchedOff(leaving)).as("released").isFalse();
+    interceptor.clearRule();
+    switchOff(leaving);
+    List<SimulatedReplica> remaining = simulation.getVoters(FRANKFURT);
     remaining.forEach(this::restartReplica);
     remaining.forEach(this::waitUntilComplete);
     remaining.forEach(this::assertServesAllEntries);
@@ -293,11 +323,23 @@ class DiskReadBackTest extends ArchiveScenarioSteps {
     return learner;
   }
 
+  private SimulatedReplica addWarmSpare() {
+    SimulatedReplica spare = simulation.createLearner(FRANKFURT);
+    installHooks(spare);
+    spare.start();
+    submitChange(new RotationOperation.ApproveSpares(List.of(spare.getMember()), Long.MAX_VALUE));
+    submitChange(
+        new RotationOperation.SetRotationPolicy(
+            new RotationPolicy(20, TIMEOUT.toMillis(), RotationPolicy.NO_MAX_AGE, 1)));
+    waitUntilComplete(spare);
+    return spare;
+  }
+
   private void cancelLearner(SimulatedReplica learner) {
     submitChange(new MemberOperation.CancelChange(learner.getName()));
   }
 
-  private void submitChange(MemberOperation change) {
+  private void submitChange(Operation change) {
     assertThat(
             awaitResult(
                 simulation.getOperator().submit(new Scope.RegionScope(FRANKFURT), List.of(change))))
