@@ -82,6 +82,11 @@ final class ChainSubscriptions {
     return sender.isOverloaded() ? StreamState.OVERLOADED : StreamState.CURRENT;
   }
 
+  /** Returns whether {@code peer} is the sender, and has recently delivered part of a backlog. */
+  boolean isStreamingBacklog(PublicKey peer) {
+    return peer.equals(sender.findPeer()) && sender.isChainBehind() && sender.isBusy();
+  }
+
   boolean receivesBatches() {
     return requested.containsValue(Content.BATCHES);
   }

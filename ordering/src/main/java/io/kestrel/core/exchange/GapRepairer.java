@@ -186,7 +186,9 @@ final class GapRepairer {
     Chain chain = chains.getChain(clusterId);
     if (chain.getHeight() > unansweredHeight) {
       unansweredHeight = Long.MAX_VALUE;
-      if (!timing.isRecent(chain.getTip().header())) {
+      // On a full link, the repeated window would stall the chain until the next fetch is due.
+      if (!timing.isRecent(chain.getTip().header())
+          && subscriptions.getStreamState() != StreamState.QUEUED) {
         subscriptions.restartStream();
       }
     }
@@ -393,7 +395,7 @@ final class GapRepairer {
     RoundTripEstimator roundTrip = roundTrips.getEstimator(source);
     long turnNanos =
         (1L + rank)
-            * (roundTrips.isLinkIdle(source)
+            * (isPathIdle(source)
                 ? roundTrip.getSmoothedNanos() + policy.getRemoteJitterNanos()
                 : 2 * (roundTrip.getTimeoutNanos() + policy.jitterNanos()));
     // The answer would displace the retransmissions, and the stream would then be sent twice.
@@ -402,7 +404,16 @@ final class GapRepairer {
 
   /** A later rank gets few echoes, so it also heeds the relay's report of a full link. */
   private boolean isLinkIdle(PublicKey source, int rank) {
-    return roundTrips.isLinkIdle(source) && (rank == 0 || !isLinkLimited(source));
+    return isPathIdle(source) && (rank == 0 || !isLinkLimited(source));
+  }
+
+  /**
+   * Echoes can overtake a backlog that waits in the sender's transport, so one prompt echo does not
+   * show that the stream has a gap. An answer would then duplicate the stream.
+   */
+  private boolean isPathIdle(PublicKey source) {
+    return roundTrips.isLinkIdle(source)
+        && !(subscriptions.isStreamingBacklog(source) && roundTrips.isRoundTripInflated(source));
   }
 
   /**

@@ -110,6 +110,16 @@ final class RoundTripTable {
   }
 
   /**
+   * Returns whether the smoothed round trip to {@code peer} exceeds twice its base. Late echoes that
+   * arrive in one burst, as on TCP after an outage, are too brief to mark the path as congested.
+   */
+  boolean isRoundTripInflated(PublicKey peer) {
+    Entry entry = entriesByPeer.get(peer);
+    return entry != null
+        && entry.estimator.getSmoothedNanos() > 2 * entry.baseNanos + POLICY.getRemoteJitterNanos();
+  }
+
+  /**
    * Returns whether the echoes of {@code peer} have just begun to be late. A queue also delays the
    * echo that would confirm it.
    */
