@@ -50,7 +50,7 @@ The changes were made against those same seeds, so another seed may still miss t
 
 On `d80a3cb5`, `ThinLinkTest` with `-DwideArea.seeds=50` passes 50 of 50 with UDP blocked, and **49 of 50 with datagrams**. Seed 16 had not recovered after 64 s.
 It had almost caught up, when a second stream from the coordinator, probably a backup for another chain, shared that link for 7 s. Afterwards the link stayed full and the lag still grew, so batches crossed it twice.
-The likely cause is that a fetch beside a stream ends with a restart of that stream. It is not fixed.
+The likely cause is that a fetch beside a stream ends with a restart of that stream. That cycle was [traced and removed later](bugs/thin-link-recovers-late.md#fetches-that-duplicate-the-backlog).
 
 ## What remains
 

@@ -43,3 +43,35 @@ A trace of each delivery with TCP showed two further losses, of about 2 s each. 
 Both were dropped. In those three runs the healthy regions' receipts also took over a second just after the outage, and in two of them Singapore had transfers that were not saved. That was not traced.
 
 `ThinLinkTest.regionRecoversWithinTenSeconds` is expected to fail.
+
+## Fetches that duplicate the backlog
+
+At `59f628ff`, seed 1 with TCP missed the 20 periods. At `b60e3bfe` it needed 6, but seed 9 missed them in the same way. The rules involved are the same at `e552b11d`, where seed 1 passed, so later changes only exposed them.
+
+The trace of seed 1, in which the outage ends at 17.9 s:
+
+| time | the relay of Frankfurt's chain in São Paulo |
+| --- | --- |
+| 19.2 s | Late echoes raise the smoothed round trip to 1.3 s, but the path is not marked as congested, probably because they arrive in one burst. |
+| 21.0 s | The stream pauses at height 734. New echoes are prompt, so the link counts as idle, although the smoothed round trip is over three times its base. |
+| 21.8 s | It fetches 256 batches from its own sender. For 8.6 s the answer duplicates the stream, and 30 batches a second arrive instead of 66. The chain grows by 50. |
+| 30.4 s | The answer ends, and it restarts the stream. Only 48 batches arrive in the next 3.6 s. The backlog then takes more than the remaining time. |
+
+Two rules changed:
+
+1. The path from a sender that streams a backlog is not idle while its smoothed round trip exceeds twice its base.
+2. An answer does not restart a stream that still delivers on a full link.
+
+| rules, seed 1 at `59f628ff` | height at 44 s | result |
+| --- | --- | --- |
+| neither | 1,738 | Not recovered in 20 periods. |
+| 1 | not recorded | Not recovered when stopped after 17. It shows a cycle of 7 s: an answer restarts the stream, the repeated window stalls the chain for 0.9 s, and that starts the next fetch. |
+| 2 | 1,792 | Still behind when stopped after 12. |
+| both | 1,986 | Recovered in 12. |
+
+Applying rule 1 to every rank changed none of that seed's fetches in the first 33 s. Later ranks can still fetch 64 batches that the stream also carries.
+
+**Not explained.** Before this fix, seeds 2, 3 and 4 with TCP needed 6, 11 and 12 periods at `e552b11d`, and 12, 16 and 7 at `b60e3bfe`. There, seeds 5 to 8 needed 11 to 15. Only seed 3 had a fetch by São Paulo from another region.
+In seeds 3 and 8, receipts stayed late for about 10 s after the streams had returned to the chain's rate. That was not traced, and so few seeds cannot show whether it is a regression.
+
+**Test.** The failing schedule exists only at those commits. No current test is known to fail without the two rules.
