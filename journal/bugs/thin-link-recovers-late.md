@@ -74,4 +74,5 @@ Applying rule 1 to every rank changed none of that seed's fetches in the first 3
 **Not explained.** Before this fix, seeds 2, 3 and 4 with TCP needed 6, 11 and 12 periods at `e552b11d`, and 12, 16 and 7 at `b60e3bfe`. There, seeds 5 to 8 needed 11 to 15. Only seed 3 had a fetch by São Paulo from another region.
 In seeds 3 and 8, receipts stayed late for about 10 s after the streams had returned to the chain's rate. That was not traced, and so few seeds cannot show whether it is a regression.
 
-**Test.** The failing schedule exists only at those commits. No current test is known to fail without the two rules.
+**Test.** At `a6f7d343`, seed 9 with TCP fails without the two rules, and needs 17 periods with them. `-DwideArea.seeds=9` includes it. It is not among the default seeds, since a run of that seed with rule 1 alone exhausted a heap of 5 GiB, and the tests have 6 GiB.
+The default seeds need 6 to 11 periods. Each rule also takes effect on ordinary links, in a few cases of `RegionReturnTest`, which keep their limits.

@@ -110,8 +110,9 @@ final class RoundTripTable {
   }
 
   /**
-   * Returns whether the smoothed round trip to {@code peer} exceeds twice its base. Late echoes that
-   * arrive in one burst, as on TCP after an outage, are too brief to mark the path as congested.
+   * Returns whether the smoothed round trip to {@code peer} exceeds twice its base. Late echoes
+   * that arrive in one burst, as on TCP after an outage, are too brief to mark the path as
+   * congested.
    */
   boolean isRoundTripInflated(PublicKey peer) {
     Entry entry = entriesByPeer.get(peer);
