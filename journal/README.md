@@ -202,6 +202,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 
 ## Bugs found after release 0.5.0
 
+- [Reminders flooded a late leader](bugs/reminders-flood-late-leader.md)
 - [A slow coordinator made its judges look slow](bugs/slow-coordinator-excuses-itself.md)
 - [A rollout that waited for `/readyz` lost the history](bugs/readiness-ignores-history.md)
 

@@ -12,6 +12,7 @@ import io.kestrel.core.stage.ExecutionPoint;
 import io.kestrel.protocol.batch.BatchHeader;
 import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.server.config.ReplicaConfiguration;
 import io.kestrel.server.local.Polling;
 import io.kestrel.storage.Backup;
@@ -170,9 +171,16 @@ public final class BackupCommand {
    */
   static @Nullable String findStaleness(
       Backup backup, Genesis genesis, int clusterId, Instant now) {
+    Topology topology = backup.getSnapshot().ledgerState().getTopology();
+    return findStaleness(backup, genesis, topology, clusterId, now);
+  }
+
+  static @Nullable String findStaleness(
+      Backup backup, Genesis genesis, Topology topology, int clusterId, Instant now) {
     long intervalMillis = genesis.getSnapshotInterval().durationMillis();
     long maxAgeMillis = intervalMillis + Math.max(MIN_WRITE_ALLOWANCE_MILLIS, intervalMillis / 3);
-    long ageMillis = now.toEpochMilli() - estimateTimeMillis(backup.getSnapshot(), clusterId);
+    long ageMillis =
+        now.toEpochMilli() - estimateTimeMillis(backup.getSnapshot(), topology, clusterId);
     if (ageMillis > maxAgeMillis) {
       return "the backup is stale: its snapshot has ageMillis=%d, expected at most %d"
           .formatted(ageMillis, maxAgeMillis);
@@ -188,14 +196,13 @@ public final class BackupCommand {
    * alone, which may be wrong. The chain of {@code clusterId} has those of this machine's region,
    * but stops while that region lacks a quorum, so the time of a majority of the chains counts too.
    */
-  private static long estimateTimeMillis(Snapshot snapshot, int clusterId) {
+  private static long estimateTimeMillis(Snapshot snapshot, Topology topology, int clusterId) {
     List<BatchHeader> headers =
         snapshot.point().chains().stream().map(ExecutionPoint.ChainPoint::header).toList();
     if (headers.isEmpty()) {
       return snapshot.timestampMillis();
     }
-    long majorityMillis =
-        snapshot.ledgerState().getTopology().findMajorityValue(id -> findTimeMillis(headers, id));
+    long majorityMillis = topology.findMajorityValue(id -> findTimeMillis(headers, id));
     return Math.max(majorityMillis, findTimeMillis(headers, clusterId));
   }
 

@@ -25,6 +25,7 @@ import io.kestrel.protocol.batch.Certificate;
 import io.kestrel.protocol.batch.ConfigurationProof;
 import io.kestrel.protocol.codec.ByteWriter;
 import io.kestrel.protocol.genesis.Genesis;
+import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.SignatureSet;
 import io.kestrel.protocol.merkle.MerkleFrontier;
@@ -393,7 +394,9 @@ class BackupCommandTest {
     Files.setLastModifiedTime(
         findFile(directory.resolve("snapshots"), ".snapshot"), FileTime.from(now));
 
-    assertThat(BackupCommand.findStaleness(Backup.open(directory), genesis, 0, now) != null)
+    Topology topology = new Topology(0, IntStream.range(0, chains.size()).boxed().toList());
+    assertThat(
+            BackupCommand.findStaleness(Backup.open(directory), genesis, topology, 0, now) != null)
         .as(scenario)
         .isEqualTo(isStale);
   }

@@ -2,7 +2,6 @@ package io.kestrel.testkit.runner;
 
 import static java.util.Objects.requireNonNull;
 
-import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.testkit.network.NetworkPlan;
 import io.kestrel.testkit.network.ReplicaPlan;
 import io.kestrel.testkit.workload.Action;
@@ -16,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** The membership and the faults that the events have brought about. Guarded by its owner. */
 final class NetworkState {
@@ -50,8 +48,8 @@ final class NetworkState {
   boolean hasMajority(Predicate<String> condition) {
     List<String> acceptors =
         getRegions().stream().filter(region -> !nonAcceptors.contains(region)).toList();
-    return new Topology(0, IntStream.range(0, acceptors.size()).boxed().toList())
-        .hasMajority(index -> condition.test(acceptors.get(index)));
+    // A check through Topology.hasMajority would share its faults.
+    return 2 * acceptors.stream().filter(condition).count() > acceptors.size();
   }
 
   /** Returns the regions that belong to the network. */

@@ -121,8 +121,9 @@ final class DurabilityChecker {
     Topology topology = Objects.requireNonNull(findCut(position)).topology();
     List<Integer> holderIds =
         topology.acceptorIds().stream().filter(clusterId -> isHeldBy(clusterId, position)).toList();
+    // A check through Topology.hasMajority would share its faults.
     SimulationFailure.check(
-        topology.hasMajority(holderIds::contains),
+        2 * holderIds.size() > topology.acceptorIds().size(),
         "P1",
         "position=%d is durable only in clusterIds=%s, expected a majority of %s",
         position,
