@@ -5,7 +5,7 @@ It ran no suite, campaign or mutation. Its sequences ran on the pools of `PoolSc
 
 ## Defects that one liar of four voters can use
 
-All three were open when the review ended, and had no test.
+All three were open when the review ended. [The fixes](#the-fixes) followed.
 
 **1. Fetched bundles fill the leader's store.**
 
@@ -34,6 +34,27 @@ By reading, such proofs also use a correct follower's signature budget at the le
 
 After 32 s of virtual time, the voter retained 211 MiB and reported 4.4 MiB. Without the resends it retained 27 MiB. Extrapolated to the peer's quota, that is about 750 MiB per liar.
 A fix should charge attestations to the quota, and give a bundle a maximum age.
+
+## The fixes
+
+`BundleLimitsTest` has the sequences, again on pools and not on replicas.
+
+**A bundle keeps a relayed attestation only within two limits (2 and 3):** two per voter, and the share of the peer that sent it. A third replaces one that attests no other pooled request.
+A follower forwards what it keeps, in as many proofs as that takes, and only that becomes due.
+A limit alone would repeat defect 2 at the leader, whose two attestations of the liar can differ from the follower's. So a verified proof always makes its requests proposable, at one bit each. Voters verify those that come without a proof.
+One attestation per voter would bound as well, but a correct verifier can attest twice with different verdicts. A maximum age is not needed once the bytes are charged.
+
+**A fetched bundle exceeds its sender's share only if the proof proves all its requests, and the store has room (1).** Otherwise the leader takes the proved requests as if they were forwarded, without the padding.
+Fetching only on f + 1 attestations was not built: it admits padded bundles, and the share already bounds the others.
+
+### What remains
+
+- An attestation that comes from its verifier is limited to one per voter and bundle, but is charged to no quota. By estimate, a liar can so retain 75 MB at a voter, and f liars more each, since each can attest the others' bundles. Correct verifiers send equally large ones during a backlog, so a quota needs measurements under overload first.
+- A follower forwards more signatures than the liar has paid for on one topic: 2,880 at once, against its burst of 2,000 at the leader. By reading, the leader then drops proofs whose requests are due.
+- A revoked key's request can still be prepared, as described below.
+- By reading only: a request that the leader takes without its bundle needs room in the pool's quotas, and is otherwise dropped until the proof is repeated.
+
+The first three have expected failures.
 
 ## What held
 

@@ -135,6 +135,7 @@ class MemoryLimitsTest {
         + 2 * readScaledLimit("core.replica.PeerMessageRelay.MAX_EXECUTION_QUEUE_BYTES")
         + 2 * readScaledLimit("core.replica.PeerMessageRelay.MAX_API_QUEUE_BYTES")
         + readScaledLimit("core.pool.BundleStore.MAX_MEMORY_BYTES")
+        + readScaledLimit("core.pool.RelayedAttestationQuota.MAX_MEMORY_BYTES")
         + REGION_COUNT * chainBytes
         + (readLimit("core.execution.sync.SyncServer.MAX_PENDING_COUNT") + reservedCount)
             * readLimit("core.execution.sync.SyncServer.MAX_ENTRIES_BYTES")

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A bundle that this replica holds, with the attestations of the current epoch that cover it. */
 final class Bundle {
+  /** A correct voter attests a bundle again with other verdicts if its pool has changed. */
+  private static final int MAX_RELAYED_COUNT_PER_VOTER = 2;
+
   final Hash digest;
   final List<Request> requests;
 
@@ -33,8 +36,16 @@ final class Bundle {
   /** Verified attestations from proofs. A lying verifier's later message cannot replace them. */
   private final List<Coverage> relayed = new ArrayList<>(0);
 
-  /** The requests that f + 1 voters have found valid. */
+  private final RelayedAttestationQuota relayedQuota;
+
+  /** The requests that f + 1 voters have found valid, according to the kept attestations. */
   private BitSet attestedIndexes = new BitSet(0);
+
+  /**
+   * The requests that a proof has proved with attestations that are not kept. A leader proposes
+   * them, and each voter verifies them. They never count against a leader.
+   */
+  private final BitSet unprovableIndexes = new BitSet(0);
 
   /** No entry before this index is in the pool. */
   private int firstOpenIndex;
@@ -49,6 +60,12 @@ final class Bundle {
       this.isVerified = isVerified;
     }
 
+    static List<Signed> wrapUnverified(List<BundleAttestation> attestations) {
+      return attestations.stream()
+          .map(attestation -> new Signed(attestation, /* isVerified= */ false))
+          .toList();
+    }
+
     int getVoterIndex() {
       return attestation.signature().voterIndex();
     }
@@ -57,7 +74,13 @@ final class Bundle {
   /** The requests of this bundle that {@code source} attests. */
   record Coverage(Signed source, BitSet validIndexes) {}
 
-  Bundle(Hash digest, List<Request> requests, FairQuota.PeerOwner owner, int memoryBytes) {
+  Bundle(
+      Hash digest,
+      List<Request> requests,
+      FairQuota.PeerOwner owner,
+      int memoryBytes,
+      RelayedAttestationQuota relayedQuota) {
+    this.relayedQuota = relayedQuota;
     this.digest = digest;
     this.requests = requests;
     this.entries = new @Nullable PendingRequest[requests.size()];
@@ -148,12 +171,15 @@ final class Bundle {
   }
 
   /**
-   * Returns whether {@code coverage} attests a request that no kept attestation of its voter does.
+   * Returns whether {@code coverage} attests a request that no attestation of its voter does, among
+   * those that are kept and {@code added}.
    */
-  boolean isExtendedBy(Coverage coverage, boolean countsDirect) {
+  boolean isExtendedBy(Coverage coverage, boolean countsDirect, List<Coverage> added) {
     int voterIndex = coverage.source().getVoterIndex();
     BitSet known = new BitSet();
-    for (Coverage other : countsDirect ? listCoverages() : relayed) {
+    List<Coverage> others = countsDirect ? listCoverages() : new ArrayList<>(relayed);
+    others.addAll(added);
+    for (Coverage other : others) {
       if (other.source().getVoterIndex() == voterIndex) {
         known.or(other.validIndexes());
       }
@@ -161,8 +187,50 @@ final class Bundle {
     return !containsAll(known, coverage.validIndexes().get(0, entries.length));
   }
 
-  void addRelayed(Coverage coverage) {
+  /**
+   * Adds the verified attestations of a proof, and keeps those that fit their voter's limit and the
+   * quota of {@code sender}. Returns whether it has kept all.
+   */
+  boolean addRelayed(List<Coverage> coverages, FairQuota.PeerOwner sender, int weakQuorumSize) {
+    List<Coverage> verified = new ArrayList<>(relayed);
+    verified.addAll(coverages);
+    boolean areAllKept = true;
+    for (Coverage coverage : coverages) {
+      areAllKept &= tryKeepRelayed(coverage, sender);
+    }
+    if (!areAllKept) {
+      unprovableIndexes.or(computeAttestedIndexes(verified, weakQuorumSize));
+    }
+    return areAllKept;
+  }
+
+  /** At its voter's limit, {@code coverage} replaces one that attests no other pooled request. */
+  private boolean tryKeepRelayed(Coverage coverage, FairQuota.PeerOwner sender) {
+    int voterIndex = coverage.source().getVoterIndex();
+    List<Coverage> kept =
+        relayed.stream().filter(other -> other.source().getVoterIndex() == voterIndex).toList();
+    Coverage replaced = null;
+    if (kept.size() == MAX_RELAYED_COUNT_PER_VOTER) {
+      replaced =
+          kept.stream().filter(other -> isSupersededBy(other, coverage)).findFirst().orElse(null);
+      if (replaced == null) {
+        return false;
+      }
+    }
+    if (!relayedQuota.tryRetain(coverage.source(), sender)) {
+      return false;
+    }
+    if (replaced != null) {
+      relayed.remove(replaced);
+      relayedQuota.releaseReference(replaced.source());
+    }
     relayed.add(coverage);
+    return true;
+  }
+
+  private boolean isSupersededBy(Coverage previous, Coverage next) {
+    return previous.validIndexes().get(0, entries.length).stream()
+        .allMatch(index -> next.validIndexes().get(index) || findPooledEntry(index) == null);
   }
 
   void removeDirect(int voterIndex) {
@@ -171,7 +239,9 @@ final class Bundle {
 
   void clearAttestations() {
     directByVoterIndex.clear();
+    relayed.forEach(coverage -> relayedQuota.releaseReference(coverage.source()));
     relayed.clear();
+    unprovableIndexes.clear();
   }
 
   /** Recounts the attestations, and returns whether the attested requests have changed. */
@@ -181,8 +251,9 @@ final class Bundle {
     return !previous.equals(attestedIndexes);
   }
 
+  /** Returns whether f + 1 voters have found a request valid, even if no proof of that is kept. */
   boolean isAttested(int index) {
-    return attestedIndexes.get(index);
+    return attestedIndexes.get(index) || unprovableIndexes.get(index);
   }
 
   /** Returns attestations that prove all attested requests: f + 1, unless the verdicts differ. */
@@ -202,7 +273,7 @@ final class Bundle {
     return coverages;
   }
 
-  private static BitSet computeAttestedIndexes(List<Coverage> coverages, int weakQuorumSize) {
+  static BitSet computeAttestedIndexes(List<Coverage> coverages, int weakQuorumSize) {
     if (coverages.size() < weakQuorumSize) {
       return new BitSet(0);
     }

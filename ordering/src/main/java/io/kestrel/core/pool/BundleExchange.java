@@ -11,6 +11,7 @@ import io.kestrel.protocol.crypto.Hash;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.transfer.Request;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the roles that a voter has for bundles, and passes the cluster's events to them. */
@@ -34,6 +35,9 @@ final class BundleExchange {
      * @param payer is charged if the check of a new entry is wasted
      */
     @Nullable PendingRequest findOrAddHeld(Request request, FairQuota.@Nullable PeerOwner payer);
+
+    /** Makes this leader the receiver of a request that a proof of {@code peer} has proved. */
+    void addProvenRequest(Request request, FairQuota.PeerOwner peer);
 
     /** Returns whether a correct leader would propose {@code pending} now. */
     boolean isLeaderDelaying(PendingRequest pending);
@@ -74,8 +78,10 @@ final class BundleExchange {
               .formatted(received.requests().size(), BundleAttestation.MAX_REQUEST_COUNT));
     }
     boolean isFetched = !received.verify() && proofs.isFetching(peer, digest);
-    if (!isFetched
-        && (isOverBudget || (store.isExhaustedBy(peer) && store.findBundle(digest) == null))) {
+    boolean isOverQuota = store.isExhaustedBy(peer) && store.findBundle(digest) == null;
+    if (isFetched
+        ? isOverQuota && !admitFetchedBundle(peer, received, digest)
+        : isOverBudget || isOverQuota) {
       context.environment().diagnostics().countEvent("peer_bundle_over_budget");
       return;
     }
@@ -97,6 +103,26 @@ final class BundleExchange {
     if (isFetched) {
       host.onChanged();
     }
+  }
+
+  /**
+   * Returns whether to keep a fetched bundle beyond the quota of {@code peer}: only if all of its
+   * requests are proved, and the store has room. Otherwise a leader takes the proved requests
+   * without the bundle, because they may count against it.
+   */
+  private boolean admitFetchedBundle(PublicKey peer, RequestBundle received, Hash digest) {
+    int requestCount = received.requests().size();
+    BitSet provenIndexes = proofs.computeProvenIndexes(peer, digest).get(0, requestCount);
+    if (provenIndexes.cardinality() == requestCount && !store.isFull()) {
+      return true;
+    }
+    proofs.cancelFetch(peer, digest);
+    if (!context.isFollowing()) {
+      FairQuota.PeerOwner owner = new FairQuota.PeerOwner(peer);
+      provenIndexes.stream()
+          .forEach(index -> host.addProvenRequest(received.requests().get(index), owner));
+    }
+    return false;
   }
 
   void onAttestation(PublicKey verifier, byte[] message) {

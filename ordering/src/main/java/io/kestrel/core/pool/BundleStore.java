@@ -17,18 +17,22 @@ import io.kestrel.protocol.crypto.SigningContext;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.runtime.Diagnostics;
 import io.kestrel.protocol.transfer.Request;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +59,7 @@ final class BundleStore {
   private final Consumer<PendingRequest> onRequestAttested;
   private final Map<Hash, Bundle> bundlesByDigest = new LinkedHashMap<>();
   private final FairQuota quota;
+  private final RelayedAttestationQuota relayedQuota;
 
   /** The newest bundles whose requests are all certified. A late proof must not fetch them. */
   private final SequencedSet<Hash> certifiedDigests = new LinkedHashSet<>();
@@ -75,10 +80,9 @@ final class BundleStore {
     this.signing = signing;
     this.chains = chains;
     this.diagnostics = environment.diagnostics();
-    this.quota =
-        new FairQuota(
-            new MemoryBudget(environment.workers().getMaxHeapBytes()).scaleLimit(MAX_MEMORY_BYTES),
-            2);
+    MemoryBudget budget = new MemoryBudget(environment.workers().getMaxHeapBytes());
+    this.quota = new FairQuota(budget.scaleLimit(MAX_MEMORY_BYTES), 2);
+    this.relayedQuota = new RelayedAttestationQuota(budget);
     this.onRequestAttested = onRequestAttested;
   }
 
@@ -102,7 +106,7 @@ final class BundleStore {
   }
 
   int getMemoryBytes() {
-    return quota.getTotalUsage();
+    return quota.getTotalUsage() + relayedQuota.getMemoryBytes();
   }
 
   boolean isFull() {
@@ -124,7 +128,8 @@ final class BundleStore {
                 + request.getSizeBytes()
                 + KEY_OVERHEAD_BYTES * request.getKeyCount();
       }
-      bundle = new Bundle(digest, requests, new FairQuota.PeerOwner(sender), memoryBytes);
+      bundle =
+          new Bundle(digest, requests, new FairQuota.PeerOwner(sender), memoryBytes, relayedQuota);
       bundlesByDigest.put(digest, bundle);
       quota.addUsage(bundle.owner, memoryBytes);
       addEarlyAttestations(bundle);
@@ -160,6 +165,7 @@ final class BundleStore {
       Bundle bundle = iterator.next();
       if (!bundle.isOpen()) {
         iterator.remove();
+        bundle.clearAttestations();
         quota.addUsage(bundle.owner, -bundle.memoryBytes);
         if (bundle.isCertified()
             && certifiedDigests.add(bundle.digest)
@@ -197,27 +203,63 @@ final class BundleStore {
    * @throws VerificationException if an attestation of the current epoch has an invalid signature
    */
   void addRelayedAttestations(
+      PublicKey sender,
       List<BundleAttestation> attestations,
       List<Bundle> bundles,
       boolean countsDirect,
       Runnable onVerification) {
-    Configuration configuration = findConfiguration();
-    if (configuration == null || bundles.isEmpty()) {
+    if (bundles.isEmpty()) {
       return;
     }
-    Set<Bundle> targets = new HashSet<>(bundles);
+    Map<Hash, List<Coverage>> addedByDigest = new HashMap<>();
+    bundles.forEach(bundle -> addedByDigest.put(bundle.digest, new ArrayList<>()));
+    forEachVerifiedCoverage(
+        Signed.wrapUnverified(attestations),
+        (digest, coverage) -> {
+          Bundle bundle = bundlesByDigest.get(digest);
+          List<Coverage> added = addedByDigest.get(digest);
+          return bundle != null
+              && added != null
+              && bundle.isExtendedBy(coverage, countsDirect, added);
+        },
+        onVerification,
+        (digest, coverage) -> Objects.requireNonNull(addedByDigest.get(digest)).add(coverage));
+    for (Bundle bundle : bundles) {
+      List<Coverage> added = Objects.requireNonNull(addedByDigest.get(bundle.digest));
+      boolean areAllKept =
+          bundle.addRelayed(added, new FairQuota.PeerOwner(sender), getWeakQuorumSize());
+      recountAttestations(bundle, /* hasNewEntries= */ !areAllKept);
+    }
+  }
 
-    for (BundleAttestation attestation : attestations) {
-      if (attestation.epoch() != configuration.epoch()) {
+  /**
+   * Returns the requests that {@code attestations} prove in a bundle that is not held.
+   *
+   * @throws VerificationException if an attestation of the current epoch has an invalid signature
+   */
+  BitSet computeProvenIndexes(List<Signed> attestations, Hash digest, Runnable onVerification) {
+    List<Coverage> coverages = new ArrayList<>();
+    forEachVerifiedCoverage(
+        attestations,
+        (coveredDigest, _) -> coveredDigest.equals(digest),
+        onVerification,
+        (_, coverage) -> coverages.add(coverage));
+    return Bundle.computeAttestedIndexes(coverages, getWeakQuorumSize());
+  }
+
+  private void forEachVerifiedCoverage(
+      List<Signed> attestations,
+      BiPredicate<Hash, Coverage> isNeeded,
+      Runnable onVerification,
+      BiConsumer<Hash, Coverage> visitor) {
+    Configuration configuration = findConfiguration();
+    for (Signed signed : attestations) {
+      if (configuration == null || configuration.epoch() != signed.attestation.epoch()) {
         continue;
       }
-      Signed signed = new Signed(attestation, /* isVerified= */ false);
-      for (Verdicts verdicts : attestation.bundles()) {
-        Bundle bundle = bundlesByDigest.get(verdicts.digest());
+      for (Verdicts verdicts : signed.attestation.bundles()) {
         Coverage coverage = new Coverage(signed, verdicts.validIndexes());
-        if (bundle != null
-            && targets.contains(bundle)
-            && bundle.isExtendedBy(coverage, countsDirect)) {
+        if (isNeeded.test(verdicts.digest(), coverage)) {
           if (!signed.isVerified) {
             onVerification.run();
           }
@@ -226,11 +268,15 @@ final class BundleStore {
                 "the attestation of voterIndex=%d has an invalid signature"
                     .formatted(signed.getVoterIndex()));
           }
-          bundle.addRelayed(coverage);
+          visitor.accept(verdicts.digest(), coverage);
         }
       }
     }
-    bundles.forEach(bundle -> recountAttestations(bundle, /* hasNewEntries= */ false));
+  }
+
+  /** Returns whether {@link #createProof} would omit no attestation of {@code bundles}. */
+  boolean fitsOneProof(Collection<Bundle> bundles) {
+    return selectAttestations(bundles).size() <= BundleProof.MAX_ATTESTATION_COUNT;
   }
 
   /** Verifies what proofs of all bundles would hold, and unmarks what a liar has attested. */

@@ -1,5 +1,6 @@
 package io.kestrel.core.pool;
 
+import io.kestrel.core.pool.Bundle.Signed;
 import io.kestrel.core.runtime.TokenBucket;
 import io.kestrel.core.runtime.Topic;
 import io.kestrel.core.verification.BundleAttestation;
@@ -12,6 +13,7 @@ import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.membership.Configuration;
 import io.kestrel.protocol.membership.Voter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -70,10 +72,14 @@ final class ProofExchange {
     /** The bundles to which its attestations have yet to be added. */
     final Set<Hash> openDigests;
 
+    /** Remembers the signatures that were verified for bundles that exceed the quota. */
+    final List<Signed> attestations;
+
     boolean isFetching;
 
     ReceivedProof(BundleProof proof) {
       this.proof = proof;
+      this.attestations = Signed.wrapUnverified(proof.attestations());
       this.openDigests = new LinkedHashSet<>(proof.digests());
     }
   }
@@ -114,19 +120,41 @@ final class ProofExchange {
     }
   }
 
-  /** Returns whether this replica has asked {@code sender} for a bundle, and has room for it. */
+  /** Returns whether this replica has asked {@code sender} for a bundle, to vote or to propose. */
   boolean isFetching(PublicKey sender, Hash digest) {
+    return !listFetchingProofs(sender, digest).isEmpty();
+  }
+
+  /** Returns the requests of a fetched bundle that a proof of {@code sender} proves. */
+  BitSet computeProvenIndexes(PublicKey sender, Hash digest) {
+    BitSet proven = new BitSet();
+    for (ReceivedProof received : listFetchingProofs(sender, digest)) {
+      proven.or(
+          store.computeProvenIndexes(
+              received.attestations,
+              digest,
+              () -> context.budgets().chargeSignatures(sender, Topic.BUNDLE_PROOFS, 1)));
+    }
+    return proven;
+  }
+
+  /** Stops waiting for a fetched bundle that this replica does not keep. */
+  void cancelFetch(PublicKey sender, Hash digest) {
+    listFetchingProofs(sender, digest).forEach(received -> received.openDigests.remove(digest));
+  }
+
+  private List<ReceivedProof> listFetchingProofs(PublicKey sender, Hash digest) {
+    List<ReceivedProof> fetching = new ArrayList<>(0);
     for (Purpose purpose : Purpose.values()) {
       ReceivedProof received = receivedProofs.get(new Source(sender, purpose));
       if (received != null
           && received.isFetching
           && received.openDigests.contains(digest)
-          && (purpose == Purpose.PROPOSAL || !context.isFollowing())
-          && !store.isFull()) {
-        return true;
+          && (purpose == Purpose.PROPOSAL || !context.isFollowing())) {
+        fetching.add(received);
       }
     }
-    return false;
+    return fetching;
   }
 
   /** Continues with the proofs of {@code sender} that have waited for {@code bundle}. */
@@ -164,7 +192,7 @@ final class ProofExchange {
       List<Bundle> bundles = takeHeldBundles(received);
       bundles.removeIf(bundle -> !bundle.hasEntry(entry -> !entry.isSigned()));
       store.addRelayedAttestations(
-          received.proof.attestations(), bundles, /* countsDirect= */ true, () -> {});
+          leader, received.proof.attestations(), bundles, /* countsDirect= */ true, () -> {});
       fetchMissingBundles(leader, received);
       return received.openDigests.isEmpty() || context.getNowNanos() >= deadlineNanos;
     };
@@ -231,7 +259,8 @@ final class ProofExchange {
       IntConsumer charge =
           count -> context.budgets().chargeSignatures(source.peer(), Topic.BUNDLE_PROOFS, count);
       charge.accept(verdictCount / VERDICTS_PER_SIGNATURE);
-      store.addRelayedAttestations(attestations, bundles, !isOverdue, () -> charge.accept(1));
+      store.addRelayedAttestations(
+          source.peer(), attestations, bundles, !isOverdue, () -> charge.accept(1));
     }
     if (isOverdue) {
       bundles.removeIf(this::isDue);
@@ -299,6 +328,11 @@ final class ProofExchange {
     sendToLeader(Purpose.OVERDUE, bundles);
     long nowNanos = context.getNowNanos();
     for (Bundle bundle : bundles) {
+      if (!store.fitsOneProof(List.of(bundle))) {
+        // Its proof is truncated, which takes over 85 voters.
+        forwardingNanosByBundle.remove(bundle);
+        continue;
+      }
       for (PendingRequest entry : bundle.listAttestedEntries()) {
         entry.dueNanos = Math.min(entry.dueNanos, nowNanos);
         forwardingNanosByBundle.put(bundle, nowNanos);
@@ -315,9 +349,21 @@ final class ProofExchange {
     List<Bundle> attested =
         bundles.stream().filter(bundle -> !bundle.listAttestedEntries().isEmpty()).toList();
     for (int start = 0; start < attested.size(); start += MAX_BUNDLE_COUNT) {
-      List<Bundle> part =
-          attested.subList(start, Math.min(attested.size(), start + MAX_BUNDLE_COUNT));
-      sendProof(List.of(leader), store.createProof(purpose, Hash.ZERO, part));
+      sendCompleteProofs(
+          leader,
+          purpose,
+          attested.subList(start, Math.min(attested.size(), start + MAX_BUNDLE_COUNT)));
+    }
+  }
+
+  /** Splits {@code bundles} until no attestation is omitted. */
+  private void sendCompleteProofs(PublicKey leader, Purpose purpose, List<Bundle> bundles) {
+    if (bundles.size() == 1 || store.fitsOneProof(bundles)) {
+      sendProof(List.of(leader), store.createProof(purpose, Hash.ZERO, bundles));
+    } else {
+      int middleIndex = bundles.size() / 2;
+      sendCompleteProofs(leader, purpose, bundles.subList(0, middleIndex));
+      sendCompleteProofs(leader, purpose, bundles.subList(middleIndex, bundles.size()));
     }
   }
 

@@ -180,7 +180,7 @@ public final class RequestPool implements ChainListener {
     } else if (isOverBudget) {
       diagnostics.countEvent("peer_bundle_over_budget");
     } else {
-      bundle.requests().forEach(request -> addForwarded(request, peer));
+      bundle.requests().forEach(request -> addForwarded(request, peer, /* payer= */ peer));
     }
   }
 
@@ -194,13 +194,14 @@ public final class RequestPool implements ChainListener {
     bundles.proofs.onMessage(sender, message);
   }
 
-  private void addForwarded(Request request, FairQuota.PeerOwner peer) {
+  private void addForwarded(
+      Request request, FairQuota.PeerOwner peer, FairQuota.@Nullable PeerOwner payer) {
     if (!capacity.admitsFromPeer(peer, request)) {
       diagnostics.countEvent("peer_request_dropped");
       return;
     }
     // The quotas count the request, so it must not retain the rest of the peer's message.
-    PendingRequest pending = findOrAddFromPeer(request.trimBuffer(), peer);
+    PendingRequest pending = findOrAddFromPeer(request.trimBuffer(), payer);
     if (pending == null) {
       return;
     }
@@ -700,6 +701,11 @@ public final class RequestPool implements ChainListener {
     public @Nullable PendingRequest findOrAddHeld(
         Request request, FairQuota.@Nullable PeerOwner payer) {
       return findOrAddFromPeer(request, payer);
+    }
+
+    @Override
+    public void addProvenRequest(Request request, FairQuota.PeerOwner peer) {
+      addForwarded(request, peer, /* payer= */ null);
     }
 
     @Override

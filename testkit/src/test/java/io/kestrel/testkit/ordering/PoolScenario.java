@@ -157,10 +157,14 @@ abstract class PoolScenario {
     BitSet validIndexes = new BitSet();
     validIndexes.set(0, bundle.requests().size());
     Arrays.stream(forgedIndexes).forEach(validIndexes::clear);
-    List<BundleAttestation.Verdicts> verdicts =
+    return signVerdicts(
+        voterIndex,
         List.of(
             new BundleAttestation.Verdicts(
-                RequestBundle.computeDigest(bundle.toBytes()), validIndexes));
+                RequestBundle.computeDigest(bundle.toBytes()), validIndexes)));
+  }
+
+  BundleAttestation signVerdicts(int voterIndex, List<BundleAttestation.Verdicts> verdicts) {
     Signature signature =
         signing.sign(
             getEpochKey(voterIndex),
