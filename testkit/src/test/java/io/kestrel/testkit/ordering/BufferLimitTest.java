@@ -121,6 +121,7 @@ class BufferLimitTest {
                 /* roundTrips */ null,
                 /* spreader */ null,
                 /* countOpenFetches */ null,
+                /* hasFetchBudget */ null,
                 /* isLinkLimited */ null,
                 /* scheduleRepair */ null,
                 new Environment(null, null, null, null, acceptingScheme, diagnostics)));
