@@ -47,6 +47,8 @@ One attestation per voter would bound as well, but a correct verifier can attest
 **A fetched bundle exceeds its sender's share only if the proof proves all its requests, and the store has room (1).** Otherwise the leader takes the proved requests as if they were forwarded, without the padding.
 Fetching only on f + 1 attestations was not built: it admits padded bundles, and the share already bounds the others.
 
+The first version cleared a bundle's attestations when it left the store. A proof of such a bundle can still be built, so replicas stopped in `CpuShortageTest`, which the pools' tests had missed. Removal now only releases the quota.
+
 ### What remains
 
 - An attestation that comes from its verifier is limited to one per voter and bundle, but is charged to no quota. By estimate, a liar can so retain 75 MB at a voter, and f liars more each, since each can attest the others' bundles. Correct verifiers send equally large ones during a backlog, so a quota needs measurements under overload first.

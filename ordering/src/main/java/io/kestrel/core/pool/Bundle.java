@@ -237,9 +237,14 @@ final class Bundle {
     directByVoterIndex.remove(voterIndex);
   }
 
+  /** Keeps the attestations: a proof of a removed bundle can still be scheduled. */
+  void releaseRelayedQuota() {
+    relayed.forEach(coverage -> relayedQuota.releaseReference(coverage.source()));
+  }
+
   void clearAttestations() {
     directByVoterIndex.clear();
-    relayed.forEach(coverage -> relayedQuota.releaseReference(coverage.source()));
+    releaseRelayedQuota();
     relayed.clear();
     unprovableIndexes.clear();
   }

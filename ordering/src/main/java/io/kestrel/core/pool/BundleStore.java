@@ -165,7 +165,7 @@ final class BundleStore {
       Bundle bundle = iterator.next();
       if (!bundle.isOpen()) {
         iterator.remove();
-        bundle.clearAttestations();
+        bundle.releaseRelayedQuota();
         quota.addUsage(bundle.owner, -bundle.memoryBytes);
         if (bundle.isCertified()
             && certifiedDigests.add(bundle.digest)

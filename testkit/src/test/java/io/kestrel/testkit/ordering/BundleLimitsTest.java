@@ -162,6 +162,20 @@ class BundleLimitsTest extends PoolScenario {
   }
 
   @Test
+  void bundleThatClosesBeforeItsProofIsSentKeepsItsAttestations() {
+    RequestBundle bundle = createBundle(createRequests(1));
+    fetchAttestedBundle(peer, bundle);
+    certifyRequest(selectRequests().getFirst().request());
+
+    pool.sendProposalProof(Hash.ZERO);
+
+    assertThat(getBundleBytes()).isZero();
+    assertThat(
+            ByteReader.decode(sentMessages.getLast().bytes(), BundleProof::decode).attestations())
+        .hasSize(2);
+  }
+
+  @Test
   void partialAttestationsDoNotDisplaceACompleteProof() {
     leader = peer;
     RequestBundle bundle = createBundle(createRequests(3));
