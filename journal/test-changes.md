@@ -311,3 +311,16 @@ Four mutations survived, and one failed with another message. All five guards ar
 | `OrderingLagTest.followerExpectsNoRequest…`, for three mutations of the view | A request counts against a leader only with f + 1 attestations. The one lagging follower got none from voters that had executed the prohibition. | All three followers lag. The test also asserts that the bundle became overdue. |
 | the mutation "a commit ignores the deadline" | The 20 settlement seeds no longer detect it. A leader defers a late commit, so execution's check rarely decides. Which change redrew the schedules was not bisected. | Its detector is the scripted `LateRequestTest.lateCommitFailsAfterAnOutageUnderALeaderThatDefersNothing`, and the expected failure names the result `OK`. |
 | `AdmissionGateTest.answerToAReservation…` | The real code passed. The mutant now refuses the commit with `OVERLOADED`, so the wait for its receipt timed out before the assertion. | It asserts the receipt at the same limit of 600 ms, which covers a delay and a refusal. |
+
+## Strict cases restored after the review of the bundles
+
+The voters of `SeparateClientsOverloadTest` can verify 1,200 requests a second. Each expected failure stands beside its weaker case.
+
+| case | result |
+| --- | --- |
+| goodput of 90%, 1,080 a second | Expected failures: 1,001 to 1,021 with credits. Rates miss it too. |
+| compliant banks save 40% of that goodput | Expected failure: 1,945 in 5 s, against 2,160. |
+| no share and under 250 ms at 70% load | Expected failure: no share, but 408 ms. |
+| verifiers 160 and 250 ms late | Expected failures: 2,643 and 6,375 of 27,000 are not saved. |
+| a killed leader: 90% of the 900 that three voters can verify; stalls at 80% load; recovery with rates | They pass, and replace the weaker cases. |
+| a forger that falsifies every status | A new case of `LyingLeaderTest` passes. A draw per liar would change the campaigns' schedules, so they still forge one status in four. |

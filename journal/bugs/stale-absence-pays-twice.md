@@ -15,4 +15,4 @@
 **A failed attempt to remove that cost** accepted an absence that all voters sign, since a correct voter has executed each entry that has a receipt. An independent, model-run review refuted it by reading, and it was removed.
 Execution does not wait for the disk. A lying leader gives the certificate to one voter, both sign the receipt, and that voter loses power and restarts with only its lock. All four then sign the key's absence. A current read waits for a batch above that lock.
 
-**Test.** `StaleAbsenceTest`, and "a lagging voter does not hide a former key" in `payment-identity.test.ts`. `SubmissionTest.unmigratedBankSendsLargerRequestsOnlyWhileTheClusterHasABacklog` is an expected failure for the cost.
+**Test.** `StaleAbsenceTest`, and "a lagging voter does not hide a former key" in `payment-identity.test.ts`. No test shows the cost: its expected failure was deleted with the SDK's windows.

@@ -41,6 +41,7 @@ final class ForgingNetwork extends LyingNetwork {
   private static final int STATUSES_PER_FORGERY = 4;
   private static final long FAR_FUTURE = 1L << 40;
 
+  private final BooleanSupplier forgesEveryStatus;
   private final Runnable countAttempt;
   private final ReplicaObserver observer;
   private final RandomGenerator random;
@@ -51,10 +52,12 @@ final class ForgingNetwork extends LyingNetwork {
   ForgingNetwork(
       Network delegate,
       BooleanSupplier isActive,
+      BooleanSupplier forgesEveryStatus,
       Runnable countAttempt,
       ReplicaObserver observer,
       RandomGenerator random) {
     super(delegate, isActive);
+    this.forgesEveryStatus = forgesEveryStatus;
     this.countAttempt = countAttempt;
     this.observer = observer;
     this.random = random;
@@ -91,7 +94,7 @@ final class ForgingNetwork extends LyingNetwork {
           case ExchangeMessage.Status status -> {
             sendUnsolicited(key, peer);
             // Voters skip a leader that claims to be cold or behind, so it would forge no proposal.
-            yield random.nextInt(STATUSES_PER_FORGERY) > 0
+            yield !forgesEveryStatus.getAsBoolean() && random.nextInt(STATUSES_PER_FORGERY) > 0
                 ? null
                 : new ExchangeMessage.Status(
                         forger.forgeHeights(status.heights()),

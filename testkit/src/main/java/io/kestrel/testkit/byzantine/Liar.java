@@ -39,6 +39,7 @@ public final class Liar implements ServerHooks {
   private final KeptEpochKeys keptKeys;
   private final Map<Behavior, Long> attemptCounts = new ConcurrentHashMap<>();
   private volatile Set<Behavior> activeBehaviors = Set.of();
+  private volatile boolean forgesEveryStatus;
   private boolean hasInsertedRequest;
 
   // Replaced at each start of the replica.
@@ -64,6 +65,11 @@ public final class Liar implements ServerHooks {
   public void setBehaviors(Set<Behavior> behaviors) {
     activeBehaviors = behaviors;
     behaviors.forEach(behavior -> attemptCounts.putIfAbsent(behavior, 0L));
+  }
+
+  /** Makes {@code FORGE} falsify every status, instead of one in four. */
+  public void enableForgeryOfEveryStatus() {
+    forgesEveryStatus = true;
   }
 
   /** Adds a request to this process's next proposal, whose timestamp {@code factory} takes. */
@@ -93,7 +99,12 @@ public final class Liar implements ServerHooks {
             network, createSwitch(WITHHOLD), createCounter(WITHHOLD), environment);
     network =
         new ForgingNetwork(
-            network, createSwitch(FORGE), createCounter(FORGE), observer, environment.random());
+            network,
+            createSwitch(FORGE),
+            () -> forgesEveryStatus,
+            createCounter(FORGE),
+            observer,
+            environment.random());
     network =
         new EquivocatingNetwork(
             network, createSwitch(EQUIVOCATE), createCounter(EQUIVOCATE), observer);

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +41,21 @@ class LyingLeaderTest {
   @ParameterizedTest
   @MethodSource("listAttacks")
   void latencyReturnsToNormalWhileTheLiesContinue(String engineName, Behavior behavior) {
+    assertLatencyReturnsToNormal(engineName, behavior, _ -> {});
+  }
+
+  static Stream<String> listEngineNames() {
+    return AgreementEngines.NAMES.stream();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listEngineNames")
+  void latencyReturnsToNormalWhileEveryStatusIsForged(String engineName) {
+    assertLatencyReturnsToNormal(engineName, Behavior.FORGE, Liar::enableForgeryOfEveryStatus);
+  }
+
+  private static void assertLatencyReturnsToNormal(
+      String engineName, Behavior behavior, Consumer<Liar> configureLiar) {
     Simulation simulation =
         new Simulation(
             SimulationSettings.create(1, 7, 4, 4)
@@ -55,6 +71,7 @@ class LyingLeaderTest {
     simulation.start().getBanks().startTraffic(40);
     assertThat(simulation.findLeader(0)).isSameAs(leader);
 
+    liars.forEach(configureLiar);
     liars.forEach(liar -> liar.setBehaviors(Set.of(behavior)));
     simulation.getBanks().awaitReceipts(CLUSTER_IDS, TIMEOUT);
     if (BEHAVIORS_THAT_END_A_VIEW.contains(behavior)) {

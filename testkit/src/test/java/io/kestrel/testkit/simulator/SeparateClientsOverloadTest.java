@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A step of load beyond a region's signature checks, from banks with their own connections. */
 class SeparateClientsOverloadTest {
@@ -29,6 +30,9 @@ class SeparateClientsOverloadTest {
 
   /** Two of the four voters verify each signature, and small bundles cost a third check. */
   private static final int VOTER_SIGNATURES_PER_SECOND = SIGNATURES_PER_SECOND * 6 / 10;
+
+  /** The requests per second that four voters can verify, with two checks each. */
+  private static final int CAPACITY = VOTER_SIGNATURES_PER_SECOND * 4 / 2;
 
   private static final int NORMAL_RATE = SIGNATURES_PER_SECOND / 2;
   private static final int BANK_COUNT = 100;
@@ -38,8 +42,13 @@ class SeparateClientsOverloadTest {
 
   private static final int PERIOD_SECONDS = 5;
   private static final long MIN_GOODPUT = SIGNATURES_PER_SECOND * 9 / 10;
+  private static final long TARGET_GOODPUT = CAPACITY * 9 / 10;
   private static final Duration MAX_OUTCOME_DELAY = Duration.ofSeconds(5);
   private static final Duration NORMAL_LATENCY = Duration.ofMillis(250);
+
+  private static final String LOW_GOODPUT = "The goodput is about 84% of CAPACITY, expected 90%.";
+  private static final String DELAY_COUNTS_AS_OVERLOAD =
+      "Admission treats a certification delay of over about 400 ms as overload.";
 
   private OverloadScenario scenario = new OverloadScenario(BANK_COUNT, SMALL_BANKS_RATE);
 
@@ -47,11 +56,34 @@ class SeparateClientsOverloadTest {
   @CsvSource({"100, 2", "100, 10", "1000, 3"})
   void keepsGoodputWithOneSignaturePerTransfer(int bankCount, int loadFactor) {
     scenario = new OverloadScenario(bankCount, SMALL_BANKS_RATE);
+    assertGoodput(loadFactor * SIGNATURES_PER_SECOND, MIN_GOODPUT);
+  }
+
+  @Test
+  @ExpectedToFail(value = LOW_GOODPUT, withExceptions = AssertionError.class)
+  void keepsTargetGoodputAtTwiceTheCapacity() {
+    assertGoodput(2 * CAPACITY, TARGET_GOODPUT);
+  }
+
+  @Test
+  @ExpectedToFail(value = LOW_GOODPUT, withExceptions = AssertionError.class)
+  void keepsTargetGoodputAtTenTimesTheCapacity() {
+    assertGoodput(10 * CAPACITY, TARGET_GOODPUT);
+  }
+
+  @Test
+  @ExpectedToFail(value = LOW_GOODPUT, withExceptions = AssertionError.class)
+  void keepsTargetGoodputWithAThousandBanks() {
+    scenario = new OverloadScenario(1_000, SMALL_BANKS_RATE);
+    assertGoodput(3 * CAPACITY, TARGET_GOODPUT);
+  }
+
+  private void assertGoodput(int ratePerSecond, long minGoodput) {
     startNetwork(OverloadScenario.UNBATCHED);
 
     for (int period = 0; period < 2; period++) {
-      assertThat(scenario.runLoad(loadFactor * SIGNATURES_PER_SECOND, PERIOD_SECONDS))
-          .isGreaterThanOrEqualTo(MIN_GOODPUT);
+      assertThat(scenario.runLoad(ratePerSecond, PERIOD_SECONDS))
+          .isGreaterThanOrEqualTo(minGoodput);
     }
 
     assertRecovery();
@@ -61,12 +93,18 @@ class SeparateClientsOverloadTest {
   @Test
   void ratesKeepTheGoodputToo() {
     scenario.simulation.setShareMechanism(ShareMechanism.RATES);
-    startNetwork(OverloadScenario.UNBATCHED);
 
-    assertThat(scenario.runLoad(3 * SIGNATURES_PER_SECOND, PERIOD_SECONDS))
-        .isGreaterThanOrEqualTo(MIN_GOODPUT);
+    assertGoodput(3 * SIGNATURES_PER_SECOND, MIN_GOODPUT);
+
     assertThat(scenario.countPayments(payment -> payment.refusalCode == ErrorCode.OVERLOADED))
         .isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(value = LOW_GOODPUT, withExceptions = AssertionError.class)
+  void ratesKeepTheTargetGoodput() {
+    scenario.simulation.setShareMechanism(ShareMechanism.RATES);
+    assertGoodput(3 * CAPACITY, TARGET_GOODPUT);
   }
 
   @Test
@@ -89,13 +127,23 @@ class SeparateClientsOverloadTest {
 
     assertThat(scenario.runLoad(3 * SIGNATURES_PER_SECOND, PERIOD_SECONDS))
         .as("the goodput of the three remaining verifiers")
-        .isGreaterThanOrEqualTo(MIN_GOODPUT * 3 / 4);
+        .isGreaterThanOrEqualTo(TARGET_GOODPUT * 3 / 4);
     assertRecovery();
   }
 
   /** Half of the banks are clients of 0.5.0, which resend whatever waits. */
   @Test
   void banksThatIgnoreTheirShareHarmNoOthers() {
+    assertCompliantBanksKeepTheirShare(MIN_GOODPUT);
+  }
+
+  @Test
+  @ExpectedToFail(value = LOW_GOODPUT, withExceptions = AssertionError.class)
+  void compliantBanksKeepTheirShareOfTheTargetGoodput() {
+    assertCompliantBanksKeepTheirShare(TARGET_GOODPUT);
+  }
+
+  private void assertCompliantBanksKeepTheirShare(long minGoodput) {
     scenario.setIgnoringBanks(bankIndex -> bankIndex % 2 == 1);
     startNetwork(OverloadScenario.UNBATCHED);
     scenario.runLoad(3 * SIGNATURES_PER_SECOND, 3);
@@ -116,17 +164,29 @@ class SeparateClientsOverloadTest {
                 .filter(isCompliant.and(payment -> payment.isSaved))
                 .count())
         .as("saved payments of the half that follows its share")
-        .isGreaterThan(PERIOD_SECONDS * MIN_GOODPUT * 4 / 10);
+        .isGreaterThan(PERIOD_SECONDS * minGoodput * 4 / 10);
     assertThat(countEvents("view_changed")).isZero();
   }
 
   @Test
+  void sendsNoShareAtHalfOfTheCapacity() {
+    assertNoShareAndNormalLatency(CAPACITY / 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The maximum latency exceeds NORMAL_LATENCY at 70% of CAPACITY.",
+      withExceptions = AssertionError.class)
   void sendsNoShareBelowTheCapacity() {
+    assertNoShareAndNormalLatency(CAPACITY * 7 / 10);
+  }
+
+  private void assertNoShareAndNormalLatency(int ratePerSecond) {
     startNetwork(OverloadScenario.UNBATCHED);
     int firstFrameCount = scenario.getShareFrameCount();
     int firstIndex = scenario.payments.size();
 
-    scenario.runLoad(SIGNATURES_PER_SECOND * 6 / 10, 3);
+    scenario.runLoad(ratePerSecond, 3);
     scenario.simulation.runFor(NORMAL_LATENCY);
 
     assertThat(scenario.getShareFrameCount()).isEqualTo(firstFrameCount);
@@ -138,7 +198,7 @@ class SeparateClientsOverloadTest {
   void stallBelowTheCapacityCausesNoRefusal(String stall) {
     startNetwork(OverloadScenario.UNBATCHED);
     int remainingVoterCount = stall.equals("killed leader") ? 3 : 4;
-    int rate = SIGNATURES_PER_SECOND * remainingVoterCount / 4 * 8 / 10;
+    int rate = CAPACITY * remainingVoterCount / 4 * 8 / 10;
     scenario.runLoad(rate, 1);
 
     if (stall.equals("killed leader")) {
@@ -175,6 +235,22 @@ class SeparateClientsOverloadTest {
    */
   @Test
   void lateVerifiersAreNoOverload() {
+    assertLateVerifiersCauseNoRefusal(110);
+  }
+
+  @Test
+  @ExpectedToFail(value = DELAY_COUNTS_AS_OVERLOAD, withExceptions = AssertionError.class)
+  void verifiersDelayedBy160MillisAreNoOverload() {
+    assertLateVerifiersCauseNoRefusal(160);
+  }
+
+  @Test
+  @ExpectedToFail(value = DELAY_COUNTS_AS_OVERLOAD, withExceptions = AssertionError.class)
+  void verifiersDelayedBy250MillisAreNoOverload() {
+    assertLateVerifiersCauseNoRefusal(250);
+  }
+
+  private void assertLateVerifiersCauseNoRefusal(int delayMillis) {
     List<LateVerification> hooks = new ArrayList<>();
     scenario.start(
         OverloadScenario.UNBATCHED,
@@ -184,7 +260,7 @@ class SeparateClientsOverloadTest {
         });
     scenario.runLoad(3 * SIGNATURES_PER_SECOND, 3);
 
-    hooks.forEach(hook -> hook.delay = Duration.ofMillis(110));
+    hooks.forEach(hook -> hook.delay = Duration.ofMillis(delayMillis));
     scenario.runLoad(3 * SIGNATURES_PER_SECOND, 4);
     int firstSteadyIndex = scenario.payments.size();
     scenario.runLoad(3 * SIGNATURES_PER_SECOND, 2);
