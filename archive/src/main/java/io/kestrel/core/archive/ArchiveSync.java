@@ -179,12 +179,9 @@ public final class ArchiveSync {
    * requester} stands for.
    */
   public boolean isReadBackComplete(PublicKey requester, long ledgerSize) {
-    boolean releasesRegion =
-        context.signer().ledger().getClusters().stream()
-            .anyMatch(cluster -> cluster.getRetirementPosition() + 1 == ledgerSize);
     return !departures.awaitsArchive(null)
         && !departures.awaitsArchive(requester)
-        && !(releasesRegion && departures.awaitsDiskForRetirement());
+        && !departures.awaitsDiskForRegionChange(ledgerSize);
   }
 
   /** Returns whether the store is unusable, and the ledger counts on it for {@code ledgerSize}. */

@@ -42,7 +42,7 @@ final class Departure {
         member, sequence, isListed, successorKey, isDiskVerified, verifiedArchiveSize);
   }
 
-  /** Returns null for a retirement, and for the departure that unlisted members share. */
+  /** Returns null for a region change, and for the departure that unlisted members share. */
   @Nullable PublicKey findMemberKey() {
     return member == null ? null : member.identityKey();
   }

@@ -91,13 +91,13 @@ final class DepartureCheck {
         : 0;
   }
 
-  /** Returns the entries of this disk that a voter has yet to read back for a retirement. */
+  /** Returns the entries of this disk that a voter has yet to read back for a region change. */
   long countUnverifiedDiskEntries() {
-    Departure retirement =
+    Departure regionChange =
         context.hasStatus(ClusterStatus.ACTIVE) && context.findConfiguration() != null
             ? tracker.findDeparture(null)
             : null;
-    return retirement == null ? 0 : diskReadBack.countUnverifiedEntries(retirement);
+    return regionChange == null ? 0 : diskReadBack.countUnverifiedEntries(regionChange);
   }
 
   /** Returns whether the other regions have confirmed all that this one may drop. */
@@ -105,15 +105,17 @@ final class DepartureCheck {
     return deletableSize >= getFloor();
   }
 
-  /** {@code memberKey} is null for the latest retirement. */
+  /** {@code memberKey} is null for the latest retirement or role change. */
   boolean awaitsArchive(@Nullable PublicKey memberKey) {
     Departure departure = tracker.findDeparture(memberKey);
     return getFloor() > 0 && departure != null && departure.awaitsArchive();
   }
 
-  boolean awaitsDiskForRetirement() {
-    Departure retirement = tracker.findDeparture(null);
-    return retirement != null && !retirement.isDiskVerified;
+  boolean awaitsDiskForRegionChange(long ledgerSize) {
+    Departure regionChange = tracker.findDeparture(null);
+    return regionChange != null
+        && !regionChange.isDiskVerified
+        && tracker.isRegionReleaseSize(ledgerSize);
   }
 
   /**

@@ -5,8 +5,10 @@ import io.kestrel.ledger.ClusterState;
 import io.kestrel.ledger.Ledger;
 import io.kestrel.ledger.MemberRole;
 import io.kestrel.ledger.MemberState;
+import io.kestrel.ledger.NetworkEpoch;
 import io.kestrel.protocol.crypto.PublicKey;
 import io.kestrel.protocol.entry.Entry;
+import io.kestrel.protocol.genesis.Topology;
 import io.kestrel.protocol.membership.Configuration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,8 +17,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derives from the ledger the departures that may release a disk: the latest retirement of a
- * region, and each removal of a member of this region that has not reported its own handover. A
+ * Derives from the ledger the departures that may release a disk: the latest retirement or role
+ * change of a region, and each removal of a member of this region that has not reported its own handover. A
  * departure is listed only after it has executed here, so whatever is read later is evidence for
  * it. Used on the execution stage.
  */
@@ -64,7 +66,7 @@ final class DepartureTracker {
     return List.copyOf(departures);
   }
 
-  /** Finds the removal of {@code memberKey}, or the retirement if that is null. */
+  /** Finds the removal of {@code memberKey}, or the latest region change if that is null. */
   @Nullable Departure findDeparture(@Nullable PublicKey memberKey) {
     update();
     return departures.stream()
@@ -94,19 +96,51 @@ final class DepartureTracker {
     findings.setDepartures(departures.stream().map(Departure::toEvidence).toList());
   }
 
+  /**
+   * Returns whether a confirmation of {@code ledgerSize} releases a retired region, or renews the
+   * bound on losses after a role change. A later network epoch's renewal includes the earlier ones.
+   */
+  boolean isRegionReleaseSize(long ledgerSize) {
+    long position = ledgerSize - 1;
+    long roleChangePosition = findRoleChangePosition();
+    return ledger.getClusters().stream()
+            .anyMatch(cluster -> cluster.getRetirementPosition() == position)
+        || (roleChangePosition != Entry.NO_POSITION
+            && ledger.getNetworkEpochs().stream()
+                .anyMatch(epoch -> epoch.startPosition() == position));
+  }
+
+  /**
+   * Returns the start of the latest network epoch that promoted or demoted a region, or {@link
+   * Entry#NO_POSITION}. Its renewal permits the loss of regions that may hold the last intact copy.
+   */
+  private long findRoleChangePosition() {
+    List<NetworkEpoch> epochs = ledger.getNetworkEpochs();
+    for (int index = epochs.size() - 1; index > 0; index--) {
+      Topology previous = epochs.get(index - 1).topology();
+      Topology current = epochs.get(index).topology();
+      if (current.clusterIds().stream()
+          .filter(previous.clusterIds()::contains)
+          .anyMatch(id -> previous.isAcceptor(id) != current.isAcceptor(id))) {
+        return epochs.get(index).startPosition();
+      }
+    }
+    return Entry.NO_POSITION;
+  }
+
   private void update() {
     ClusterState cluster = ledger.findCluster(clusterId);
     if (cluster != null) {
-      addRetirement();
+      addRegionChange();
       updateRemovals(cluster);
     }
   }
 
-  private void addRetirement() {
+  private void addRegionChange() {
     long position =
         ledger.getClusters().stream()
             .mapToLong(ClusterState::getRetirementPosition)
-            .reduce(Entry.NO_POSITION, Math::max);
+            .reduce(findRoleChangePosition(), Math::max);
     departures.removeIf(departure -> departure.member == null && departure.sequence < position);
     if (position != Entry.NO_POSITION
         && departures.stream().allMatch(departure -> departure.member != null)) {

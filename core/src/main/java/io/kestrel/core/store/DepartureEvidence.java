@@ -8,10 +8,11 @@ import io.kestrel.protocol.membership.Member;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a replica has read back since a member of its region was removed, or a region was retired.
+ * What a replica has read back since a member of its region was removed, or a region was retired,
+ * promoted or demoted.
  *
- * @param member null for a retirement
- * @param sequence the member's next sequence number, or the position of the retirement
+ * @param member null for a region change
+ * @param sequence the member's next sequence number, or the position of the region change
  * @param isListed whether the ledger lists the member as retiring
  * @param successorKey the voter that replaced the member; null if there is none, or it is unknown
  * @param verifiedArchiveSize the verified prefix of the archive; {@link #ALL_VERIFIED} once that

@@ -95,6 +95,24 @@ class ArchiveReleaseTest extends ArchiveScenarioSteps {
   }
 
   @Test
+  void boundRenewsOnlyAfterThePromotedRegionHasRepairedItsArchive() {
+    genesisAcceptorIds = List.of(SINGAPORE);
+    startWithDroppedPrefix(4, 4);
+    simulation.getBanks().stopTraffic();
+    simulation.getArchives().setDelay(FRANKFURT, SLOW_STORE_DELAY);
+    assertThat(awaitResult(simulation.getOperator().setAcceptors(List.of(FRANKFURT))))
+        .isEqualTo(ResultCode.OK);
+    store.deleteObjects("segment-7.");
+
+    waitUntilBoundRenewed(1, FRANKFURT);
+
+    assertThat(store.listNames("segment-7.")).as("repaired objects").isNotEmpty();
+    simulation.getReplicas(SINGAPORE).forEach(SimulatedReplica::destroy);
+    simulation.getArchives().setDelay(FRANKFURT, Duration.ZERO);
+    assertServesAllEntries(getLeader(FRANKFURT));
+  }
+
+  @Test
   void readBackIsRepeatedNeitherAfterARestartNorByAJoiner() {
     startWithDroppedPrefix(4, 4);
     retireSingapore();

@@ -89,4 +89,13 @@ abstract class ArchiveScenarioSteps extends MembershipScenario {
   <T> T awaitResult(CompletableFuture<T> future) {
     return simulation.await("a result", future, TIMEOUT);
   }
+
+  void waitUntilBoundRenewed(int networkEpoch, int clusterId) {
+    long deadlineNanos = simulation.getEvents().getNowNanos() + TIMEOUT.multipliedBy(3).toNanos();
+    while (!awaitResult(simulation.getOperator().readLossBoundRenewed(networkEpoch, clusterId))) {
+      assertThat(simulation.getEvents().getNowNanos())
+          .as("time of the renewal of networkEpoch=%d", networkEpoch)
+          .isLessThan(deadlineNanos);
+    }
+  }
 }

@@ -103,6 +103,37 @@ class DiskReadBackTest extends ArchiveScenarioSteps {
     simulation.getVoters(FRANKFURT).forEach(this::assertServesAllEntries);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void boundRenewsOnlyAfterTheNewAcceptorHasRepairedItsDisks(boolean isPromoted) {
+    genesisAcceptorIds = isPromoted ? List.of(SINGAPORE) : List.of(FRANKFURT, SINGAPORE);
+    startWithHistory(4, 4);
+    List<SimulatedReplica> voters = simulation.getVoters(FRANKFURT);
+    var _ = simulation.getOperator().setAcceptors(List.of(FRANKFURT));
+    // The scrub would find earlier damage in so small a ledger.
+    runUntil("the change", () -> simulation.getNewestLedger().getTopology().networkEpoch() == 1);
+    voters.forEach(DiskReadBackTest::damageSegment);
+
+    waitUntilBoundRenewed(1, FRANKFURT);
+    simulation.getReplicas(SINGAPORE).forEach(SimulatedReplica::destroy);
+
+    voters.forEach(this::restartReplica);
+    voters.forEach(this::waitUntilComplete);
+    voters.forEach(this::assertServesAllEntries);
+  }
+
+  @Test
+  void addedRegionStartsNoReadBack() {
+    startWithHistory(4, 4);
+
+    awaitResult(simulation.getOperator().addRegion("nairobi", 4, /* isAcceptor= */ true));
+    runUntil(
+        "the activation", () -> simulation.getNewestLedger().getTopology().networkEpoch() == 1);
+    simulation.runFor(TIME_TO_VOTE);
+
+    assertThat(getEventCount("disk_read_back_finished")).isZero();
+  }
+
   /** These fields are what {@code kestrel status --wait} waits for. */
   @Test
   void statusReleasesARetiredRegionOnlyAfterTheRepair() {
