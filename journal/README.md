@@ -317,7 +317,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [Other regions dropped entries while a region's store was down](bugs/region-drops-while-store-is-down.md)
 - [An auditor's reads of the registry delayed every bank](bugs/registry-reads-delay-ordering.md)
 - [Disks were released while the voters' own copies had unnoticed damage](bugs/release-without-disk-read-back.md)
-- [A change of acceptors reads no archive back](bugs/promotion-skips-read-back.md)
+- [A change of acceptors read no archive back](bugs/promotion-skips-read-back.md)
 - [A warm spare's old backfill released a disk](bugs/warm-spare-skips-read-back.md)
 - [Disks were released without evidence that the archive had their entries](bugs/release-without-read-back.md)
 - [A directory store stayed unusable after its hung mount was replaced](bugs/remounted-store-stays-unusable.md)

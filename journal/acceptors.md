@@ -45,6 +45,7 @@ L(e) is the last cut of e. A region *holds* a cut if f + 1 of its replicas have 
 - **D1.** A set of destroyed regions is *within the bound of e* if a majority of e is outside it. With 2k + 1 acceptors, that is any k of them and all other regions. With 2k, it is k − 1.
   The set is cumulative. It includes a retired region whose disks were gone before their release (D5), and no released one.
 - **D2.** Network epoch e is *renewed* once a majority of e has confirmed the ledger size after L(e − 1). The genesis is renewed.
+  After a promotion or demotion, a voter confirms only what it has [read back since](bugs/promotion-skips-read-back.md).
 - **D3.** The losses must be within the bound of **every** network epoch from the newest renewed one to the newest one. An operator cannot see when a change commits, so the new bound applies from its submission,
   unless it then fails, expires or is cancelled. That includes the whole time for which an added acceptor is pending.
 - **D4.** The command reports success only after the renewal. So does `status --wait`. A demoted region keeps its data like any other.
