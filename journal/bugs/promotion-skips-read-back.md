@@ -13,4 +13,6 @@ A demotion counts too, since it permits the loss of the demoted region. A compar
 **Cost.** Every region reads back, also a non-acceptor, and the renewal waits for a majority of the acceptors: over 40 minutes for 500 GB on disk, by calculation. Ordering waits for nothing.
 As after a retirement, a region confirms no size until it has read its archive back. That delays the next `set-acceptors` or retirement, and the other regions' deletions.
 
+On real processes, the same steps now end with a passing audit. The command waited about 55 s for the repair, on a busy machine.
+
 **Tests.** `ArchiveReleaseTest.boundRenewsOnlyAfterThePromotedRegionHasRepairedItsArchive`, `DiskReadBackTest.boundRenewsOnlyAfterTheNewAcceptorHasRepairedItsDisks` and `addedRegionStartsNoReadBack`.

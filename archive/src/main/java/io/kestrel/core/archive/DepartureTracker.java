@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Derives from the ledger the departures that may release a disk: the latest retirement or role
- * change of a region, and each removal of a member of this region that has not reported its own handover. A
- * departure is listed only after it has executed here, so whatever is read later is evidence for
- * it. Used on the execution stage.
+ * change of a region, and each removal of a member of this region that has not reported its own
+ * handover. A departure is listed only after it has executed here, so whatever is read later is
+ * evidence for it. Used on the execution stage.
  */
 final class DepartureTracker {
   private final Ledger ledger;
