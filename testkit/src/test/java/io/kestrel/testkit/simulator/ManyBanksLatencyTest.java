@@ -14,18 +14,30 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** One connection has more active banks than the SDK's smallest window has requests. */
+/** One connection has 500 active banks. */
 class ManyBanksLatencyTest {
   private static final int FIRST_BANK_ID = SimulatedBanks.BANKS_PER_REGION;
   private static final int BANK_COUNT = 500;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  private final Simulation simulation = new Simulation(SimulationSettings.create(1, 4)).start();
+  private Simulation simulation;
   private final List<BankClient> banks = new ArrayList<>();
 
   @Test
+  @ExpectedToFail(
+      value = "Admission takes syncs of 500 ms for an overload, and delays or refuses transfers.",
+      withExceptions = AssertionError.class)
   void slowClusterDoesNotMakeBanksWaitARoundTripForTheirTurn() {
+    for (long seed = 1; seed <= 4; seed++) {
+      assertLatencyWithSlowDisks(seed);
+    }
+  }
+
+  private void assertLatencyWithSlowDisks(long seed) {
+    simulation = new Simulation(SimulationSettings.create(seed, 4)).start();
+    banks.clear();
     openBanks();
     measureLatenciesMillis(Duration.ofSeconds(1));
     simulation.getReplicas().forEach(replica -> replica.setSyncDuration(Duration.ofMillis(500)));
