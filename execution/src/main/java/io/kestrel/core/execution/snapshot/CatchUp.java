@@ -137,6 +137,8 @@ public final class CatchUp {
         || (searchTickCount < FAST_SEARCH_TICK_COUNT && !isStallExplainedByCpuShortage())
         || searchTickCount % SLOW_ROUND_TICK_COUNT == 0) {
       locator.runRound(!mayUseOtherClusters(), expectsDownload);
+    } else if (needsLocalSource()) {
+      locator.runRound(/* ownClusterOnly= */ true, /* expectsDownload= */ false);
     }
     searchTickCount++;
     advanceDownload();
@@ -161,6 +163,16 @@ public final class CatchUp {
       newestCertified = certified;
     }
     advanceDownload();
+  }
+
+  /**
+   * Returns whether this replica leads and downloads from remote peers while its followers fetch a
+   * snapshot. After their installation, their leader timeout can expire before the next slow round.
+   */
+  private boolean needsLocalSource() {
+    return download != null
+        && !hasLocalPeer(downloadSigners)
+        && notices.areFollowersAheadOf(schedule.getSequence());
   }
 
   private boolean hasLocalPeer(List<PublicKey> signers) {
