@@ -526,6 +526,7 @@ Start with [cuts instead of rounds](cuts-instead-of-rounds.md), which explains t
 - [A region of 40 voters returns slowly on a machine that is short of CPU](bugs/large-region-returns-slowly.md)
 - [A region on a thin link can recover late (open)](bugs/thin-link-recovers-late.md)
 - [A region that was short of CPU replaced a hung leader late (partly open)](bugs/starved-region-replaces-hung-leader-late.md)
+- [A region that was short of CPU refused writes as if it were partitioned](bugs/slow-region-refuses-as-if-partitioned.md)
 - [Four late leaders in a row kept a correct voter from leading for over 10 s](bugs/late-leaders-in-a-row.md)
 - [Replicas waited 4 s for a successor while their whole region stopped](bugs/stopping-region-waits-for-successor.md)
 - [An overload of signatures replaces healthy leaders](bugs/overload-replaces-leaders.md)

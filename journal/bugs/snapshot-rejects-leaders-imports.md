@@ -32,6 +32,10 @@ The followers wait no longer than before, so a liar gains nothing.
 
 The test of the first row had passed on 0.5.0 by its seed. The changes that remain follow the leader's timeout.
 
+**The interval of the search.** After 10 s of stall, a replica with a download polls once per second. A leader whose remote chunk was late so asked its followers 470 ms after their installation.
+It installed 600 ms after them, and was replaced 170 ms later. Earlier runs of that test had passed; which change moved the schedule was not bisected.
+A leader with f + 1 notices and no local source now polls its own cluster at each tick. In the same run it installs 220 ms after its followers.
+
 **Open.** Followers that have installed the snapshot replace a leader that needs longer than that timeout to follow them.
 `RegionReturnTest.leaderStaysAlthoughItHearsOfTheSnapshotLate` is marked as expected to fail.
 

@@ -95,8 +95,10 @@ public final class WriteAvailability {
     // Ordering a batch takes two further agreements: the cut's and its acceptance's.
     long uncommittedNanos = dispatcher.getUncommittedNanos();
     long unorderedNanos = uncommittedNanos - Math.min(2 * delayNanos, MAX_QUORUM_DELAY_NANOS);
+    // While CPU is short, an import can wait for the extra delay although all links work.
+    long importDelayNanos = directory.getEventLoopLagNanos() > 0 ? delayNanos : 0;
     if (unorderedNanos > unorderedTimeoutNanos
-        || (uncommittedNanos > quorumTimeoutNanos
+        || (uncommittedNanos - importDelayNanos > quorumTimeoutNanos
             && isCutOff(chain, /* allowsLateImports= */ unorderedNanos <= quorumTimeoutNanos))) {
       return Refusal.create(
           RefusalCode.NOT_ORDERED,
