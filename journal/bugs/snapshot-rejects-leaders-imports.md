@@ -15,7 +15,7 @@ The first version waited only for a required snapshot. A real region of 40 then 
 Over 18 simulated returns of 7 voters, on links of 2 to 100 Mbit/s, that version had 9 changes of leader, and the final one has 3.
 
 **The leader's own source.** A leader whose request for a chunk waited on a wide-area link was still replaced after 750 ms, although its followers had the snapshot by then.
-A download now starts again, with the chunks that it has, as soon as a local peer offers the same snapshot.
+A download now repeats its open requests as soon as a local peer offers the same snapshot.
 Before that change, 40 simulated returns on links of 2 and 5 Mbit/s already had no change of leader, so the test delays the leader's remote answers by 3 s.
 
 **Notices.** A leader that had not heard of the snapshot still proposed old imports. Six to ten of 40 followers rejected such a proposal in each of two real returns. Fourteen would have replaced the leader.
@@ -34,7 +34,9 @@ The test of the first row had passed on 0.5.0 by its seed. The changes that rema
 
 **The interval of the search.** After 10 s of stall, a replica with a download polls once per second. A leader whose remote chunk was late so asked its followers 470 ms after their installation.
 It installed 600 ms after them, and was replaced 170 ms later. Earlier runs of that test had passed; which change moved the schedule was not bisected.
-A leader with f + 1 notices and no local source now polls its own cluster at each tick. In the same run it installs 220 ms after its followers.
+A leader with f + 1 notices and no local source of a required snapshot now polls its own cluster at each tick. In the same run it installs 220 ms after its followers.
+The earlier poll alone failed the case in which all chunks are 300 ms late, because restarting the download discarded the remote response that was about to arrive. The first valid response now counts.
+Polling for an optional snapshot too failed the case of 400 ms: its leader installed 120 ms later, for a reason that was not traced. That case has little margin.
 
 **Open.** Followers that have installed the snapshot replace a leader that needs longer than that timeout to follow them.
 `RegionReturnTest.leaderStaysAlthoughItHearsOfTheSnapshotLate` is marked as expected to fail.

@@ -154,7 +154,9 @@ public final class CatchUp {
     if (download != null && download.getManifest().equals(certified.manifest())) {
       if (!hasLocalPeer(downloadSigners) && hasLocalPeer(certified.signers())) {
         // The peers that have installed it would otherwise wait for a leader's remote requests.
-        startDownload(certified);
+        download.repeatOpenRequests();
+        downloadStalled = false;
+        chunkWaitTickCount = 0;
       }
       downloadSigners = certified.signers();
     }
@@ -166,11 +168,12 @@ public final class CatchUp {
   }
 
   /**
-   * Returns whether this replica leads and downloads from remote peers while its followers fetch a
-   * snapshot. After their installation, their leader timeout can expire before the next slow round.
+   * Returns whether this replica leads and downloads a required snapshot from remote peers while
+   * its followers fetch one. Their leader timeout can expire before the next slow round.
    */
   private boolean needsLocalSource() {
-    return download != null
+    return isSnapshotNeeded()
+        && download != null
         && !hasLocalPeer(downloadSigners)
         && notices.areFollowersAheadOf(schedule.getSequence());
   }

@@ -67,7 +67,21 @@ final class SnapshotDownload {
   }
 
   boolean isFinished() {
-    return unrequestedIndexes.isEmpty() && inFlightCount == 0;
+    return unrequestedIndexes.isEmpty() && chunks.keySet().containsAll(manifest.chunkHashes());
+  }
+
+  /** Queues each chunk that is in flight for a second request. The first valid response counts. */
+  void repeatOpenRequests() {
+    for (int index = manifest.chunkHashes().size() - 1; index >= 0; index--) {
+      queueMissingChunk(index);
+    }
+  }
+
+  private void queueMissingChunk(int chunkIndex) {
+    if (!chunks.containsKey(manifest.chunkHashes().get(chunkIndex))
+        && !unrequestedIndexes.contains(chunkIndex)) {
+      unrequestedIndexes.addFirst(chunkIndex);
+    }
   }
 
   /** Sends as many requests as the peers can take. */
@@ -97,9 +111,10 @@ final class SnapshotDownload {
         outcome -> {
           inFlightCount--;
           if (outcome instanceof RequestOutcome.Verified<byte[]> verified) {
-            chunks.put(manifest.chunkHashes().get(chunkIndex), verified.value());
+            chunks.putIfAbsent(manifest.chunkHashes().get(chunkIndex), verified.value());
+            unrequestedIndexes.removeFirstOccurrence(chunkIndex);
           } else {
-            unrequestedIndexes.addFirst(chunkIndex);
+            queueMissingChunk(chunkIndex);
           }
           onProgress.run();
         });
