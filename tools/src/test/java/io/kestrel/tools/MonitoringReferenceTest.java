@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Compares docs/monitoring.md and deploy/ with the names in the product's source. */
+/** Compares docs/monitoring.md, docs/events.md and deploy/ with the names in the source. */
 class MonitoringReferenceTest {
   private static final Path ROOT = Path.of("..");
   private static final String METRIC = "((?:kestrel|process)_[a-z_]+)";
@@ -37,7 +37,7 @@ class MonitoringReferenceTest {
         findMatches(
             "\\b(?:countEvent|record(?:Event|Rejection|Failure|Conflict))\\(([^,;{]*)", source);
 
-    assertThat(listDocumentedNames("Events"))
+    assertThat(listFirstColumnNames(Files.readString(ROOT.resolve("docs/events.md"))))
         .isNotEmpty()
         .hasSameElementsAs(findMatches("\"(\\w+)\"", String.join(" ", firstArguments)));
   }
@@ -55,13 +55,18 @@ class MonitoringReferenceTest {
     String text = Files.readString(ROOT.resolve("deploy").resolve(name)).replace("_bucket", "");
 
     assertThat(findMatches(METRIC, text)).isNotEmpty().isSubsetOf(listDocumentedNames("Metrics"));
-    assertThat(findMatches("event=\\\\?\"(\\w+)", text)).isSubsetOf(listDocumentedNames("Events"));
+    assertThat(findMatches("event=\\\\?\"(\\w+)", text))
+        .isSubsetOf(listFirstColumnNames(Files.readString(ROOT.resolve("docs/events.md"))));
   }
 
   /** Returns the names in the first column of the tables under {@code heading}. */
   private static Set<String> listDocumentedNames(String heading) throws IOException {
     String page = Files.readString(ROOT.resolve("docs/monitoring.md"));
     String section = page.split("\n## " + heading + "\n", -1)[1].split("\n## ", -1)[0];
+    return listFirstColumnNames(section);
+  }
+
+  private static Set<String> listFirstColumnNames(String section) {
     return findMatches("`(\\w+)`", String.join(" ", findMatches("\n\\|([^|]*)", section)));
   }
 
